@@ -232,15 +232,13 @@ impl Creator {
         free_name: &FreeName,
     ) -> Manifest {
         Manifest {
-            id,
-            name: name.to_owned(),
             commit_id: self.runtime.random_u64(),
             created_at_unix_seconds: self.runtime.get_unix_time().as_secs(),
             token: ExportToken(self.runtime.random_u64()),
             request_ids: free_name.request_ids.clone(),
             refused_request_ids: free_name.refused_request_ids.clone(),
             predecessor: free_name.predecessor,
-            ..Manifest::default()
+            ..Manifest::new(id, name, VolumeState::Creating)
         }
     }
 
@@ -337,8 +335,7 @@ impl Creator {
             sector_size: snapshot.sector_size,
             root: snapshot.root.clone(),
             origin: Some(origin),
-            durability: parent.durability,
-            limits: parent.limits,
+            settings: parent.settings,
             ..draft.clone()
         }))
     }

@@ -52,13 +52,10 @@ pub async fn discard_damaged_manifest(
     if let Some(damage) = find_record_damage::<Manifest>(store, &get_manifest_key(id)).await? {
         runtime.mark_coverage("damaged_manifest_discarded");
         let discarded = Manifest {
-            id,
-            name: name.to_owned(),
             commit_id: runtime.random_u64(),
-            state: VolumeState::Discarded,
             epoch: DISCARDED_EPOCH,
             request_ids: request_id.iter().map(|request_id| request_id.0).collect(),
-            ..Manifest::default()
+            ..Manifest::new(id, name, VolumeState::Discarded)
         };
         match request_id {
             // The request deletes the volume whatever its manifest contains.

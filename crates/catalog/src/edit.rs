@@ -138,7 +138,7 @@ impl Edit {
     /// An epoch has one log, so an owner must commit such an edit together with its release.
     pub fn changes_durability(&self, manifest: &Manifest) -> bool {
         let Edit::User(request_id, UserEdit::Configure(settings)) = self else { return false };
-        settings.durability.is_some_and(|durability| durability != manifest.durability)
+        settings.durability.is_some_and(|durability| durability != manifest.settings.durability)
             && !is_request_applied(manifest, *request_id)
     }
 

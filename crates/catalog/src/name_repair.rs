@@ -154,8 +154,7 @@ async fn abandon_draft(
 /// A name record is never deleted, so a free name needs a tombstone. Concurrent repairs share one.
 async fn create_tombstone(store: &Store, name: &str) -> Result<VolumeId, ObjectError> {
     let id = VolumeId(BuildHasherDefault::<DefaultHasher>::new().hash_one(name));
-    let state = VolumeState::Tombstone;
-    let tombstone = Manifest { id, name: name.to_owned(), state, ..Manifest::default() };
+    let tombstone = Manifest::new(id, name, VolumeState::Tombstone);
     swap_record(store, &get_manifest_key(id), None, tombstone).await.map(|_| id)
 }
 

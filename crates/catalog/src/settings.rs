@@ -17,8 +17,8 @@ pub struct VolumeSettings {
 
 impl VolumeSettings {
     pub(crate) fn apply(self, manifest: &mut Manifest) {
-        manifest.durability = self.durability.unwrap_or(manifest.durability);
-        let limits = &mut manifest.limits;
+        manifest.settings.durability = self.durability.unwrap_or(manifest.settings.durability);
+        let limits = &mut manifest.settings.limits;
         limits.max_iops = self.max_iops.map_or(limits.max_iops, NonZeroU64::new);
         limits.max_bandwidth = self.max_bandwidth.map_or(limits.max_bandwidth, NonZeroU64::new);
     }

@@ -90,7 +90,7 @@ impl Balancer {
     async fn move_unsupported_volumes(&self) {
         let class = Durability::Replicated;
         for volume in self.node.get_engine().await.list_volumes() {
-            if volume.get_manifest().durability != class || !self.is_movable(&volume) {
+            if volume.get_manifest().settings.durability != class || !self.is_movable(&volume) {
                 continue;
             }
             if self.node.is_draining() || self.node.supports_class(class) {
@@ -131,7 +131,8 @@ impl Balancer {
         let has_replica_disk = self.node.supports_class(Durability::Replicated);
         let is_eligible = |volume: &&Volume| {
             self.is_movable(volume)
-                && (!has_replica_disk || target.supports_class(volume.get_manifest().durability))
+                && (!has_replica_disk
+                    || target.supports_class(volume.get_manifest().settings.durability))
         };
         if let Some(volume) = volumes.iter().filter(is_eligible).max_by_key(get_priority) {
             self.move_volume(volume, &target.server).await;

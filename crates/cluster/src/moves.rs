@@ -58,7 +58,7 @@ impl VolumeRequest for MoveVolume {
             Some(target) => target,
             None => {
                 mover.membership.refresh_members().await?;
-                let class = volume.get_manifest().durability;
+                let class = volume.get_manifest().settings.durability;
                 let mut targets =
                     mover.sampler.sample_move_targets(class, Targets::SINGLE_SAMPLE_COUNT).await;
                 let target = targets.assign_volume(class).ok_or_else(|| {

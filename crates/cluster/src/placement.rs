@@ -128,7 +128,7 @@ impl Placer {
         closed_log: Option<&ClosedLog>,
         placement: Placement,
     ) -> Result<VolumeLocation, OwnerError> {
-        let class = manifest.durability;
+        let class = manifest.settings.durability;
         let prefers_local = placement == Placement::Local && !self.node.is_draining();
         if !prefers_local || !self.node.supports_class(class) {
             let accept_target = |target: &Target| {

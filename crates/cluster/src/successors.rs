@@ -31,7 +31,7 @@ pub(crate) struct Successors<'a> {
 
 impl Successors<'_> {
     pub fn assign_volume(&self, manifest: &Manifest) -> Option<&Target> {
-        let Manifest { id, durability, .. } = *manifest;
+        let (id, durability) = (manifest.id, manifest.settings.durability);
         let mut eligible: Vec<_> = self.available.iter().collect();
         if eligible.iter().any(|target| target.supports_class(durability)) {
             eligible.retain(|target| target.supports_class(durability));

@@ -7,7 +7,7 @@ use snapdisk_format::envelope::{Record, encode_frame};
 use snapdisk_format::log::{
     BatchLayout, BatchRecord, EntryMetadata, SEAL_LENGTH, StoredExtent, encode_seal,
 };
-use snapdisk_format::manifest::Manifest;
+use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::{
     BLOCK_SIZE, BlockIndex, DecodeError, EntryNumber, Epoch, Location, LogId, ObjectId, SegmentId,
     SegmentPosition, VolumeId, WriteSequence, keys,
@@ -103,7 +103,7 @@ proptest! {
 
     #[test]
     fn damaged_or_misplaced_manifest_is_rejected(name: String, size_bytes: u64, position: prop::sample::Index) {
-        let manifest = Manifest { name, size_bytes, ..Manifest::default() };
+        let manifest = Manifest { size_bytes, ..Manifest::new(VolumeId(1), &name, VolumeState::Ready) };
         let bytes = manifest.encode("key");
         prop_assert_eq!(Manifest::decode("key", &bytes)?, manifest);
         prop_assert_eq!(Manifest::decode("other", &bytes), Err(DecodeError::ChecksumMismatch));

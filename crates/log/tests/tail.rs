@@ -11,7 +11,7 @@ use snapdisk_format::block::{ObjectBuilder, VerifiedBlock};
 use snapdisk_format::log::{
     BatchLayout, BatchRecord, EntryMetadata, LogPhase, LogState, StoredExtent,
 };
-use snapdisk_format::manifest::{Durability, Incarnation, Manifest};
+use snapdisk_format::manifest::{Durability, Incarnation, Manifest, VolumeState};
 use snapdisk_format::replication::{
     ReplicaMember, ReplicaSet, Replication, create_record_builder, finish_record,
 };
@@ -145,10 +145,9 @@ fn run_test(stored_count: u64, test: impl AsyncFnOnce(Fixture)) {
         };
         swap_record(&store, &keys::get_log_state_key(log), None, state).await.unwrap();
         let manifest = Manifest {
-            id: VOLUME,
             owner: Some(create_member(0).server),
             epoch_durability: Durability::Replicated,
-            ..Manifest::default()
+            ..Manifest::new(VOLUME, "", VolumeState::Ready)
         };
         swap_record(&store, &keys::get_manifest_key(VOLUME), None, manifest).await.unwrap();
         for number in 0..stored_count {

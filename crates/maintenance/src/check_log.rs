@@ -275,11 +275,14 @@ fn may_need_entry(
 
 #[cfg(test)]
 mod tests {
+    use snapdisk_format::manifest::VolumeState;
+
     use super::*;
 
     #[test]
     fn tail_does_not_prove_that_a_lost_entry_is_unneeded() {
-        let manifest @ Manifest { id: volume, epoch, .. } = Manifest::default();
+        let manifest @ Manifest { id: volume, epoch, .. } =
+            Manifest::new(VolumeId(0), "", VolumeState::Ready);
         let source = ReplaySource { log: LogId::default(), epoch, last_sequence: None };
         for (later_number, is_needed) in [(EntryNumber(1), false), (EntryNumber::MIN_TAIL, true)] {
             let [previous_sequence, last_sequence] = [0, 1].map(WriteSequence);

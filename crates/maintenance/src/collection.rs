@@ -233,11 +233,8 @@ impl Maintainer {
         self.runtime.sleep(self.creation_config.timeout).await;
         self.runtime.mark_coverage("gc_index_entry_abandoned");
         let discarded = Manifest {
-            id,
-            name,
             commit_id: self.runtime.random_u64(),
-            state: VolumeState::Discarded,
-            ..Manifest::default()
+            ..Manifest::new(id, &name, VolumeState::Discarded)
         };
         let (SwapOutcome::Applied(current) | SwapOutcome::Superseded(current)) =
             swap_record(&self.store, &get_manifest_key(id), None, discarded).await?;

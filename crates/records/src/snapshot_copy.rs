@@ -47,7 +47,7 @@ pub async fn save_snapshot_copy(store: &Store, manifest: &Manifest) -> Result<()
     if !store.is_format_active(MANIFEST_REDUNDANCY_FORMAT_VERSION) {
         return Ok(());
     }
-    let &Manifest { id, version, state, durability, limits, origin, .. } = manifest;
+    let &Manifest { id, version, .. } = manifest;
     let key = get_snapshot_copy_key(id);
     loop {
         let etag = match read_listed_copy(store, &key).await {
@@ -66,19 +66,7 @@ pub async fn save_snapshot_copy(store: &Store, manifest: &Manifest) -> Result<()
             }
             Err(error) => return Err(error),
         };
-        let copy = Manifest {
-            id,
-            name: manifest.name.clone(),
-            version,
-            state,
-            durability,
-            limits,
-            origin,
-            snapshots: manifest.iterate_visible_snapshots().cloned().collect(),
-            last_snapshot_id: manifest.last_snapshot_id,
-            ..Manifest::default()
-        };
-        match swap_record(store, &key, etag.as_ref(), copy).await {
+        match swap_record(store, &key, etag.as_ref(), manifest.create_snapshot_copy()).await {
             Ok(SwapOutcome::Applied(_)) => return Ok(()),
             Ok(SwapOutcome::Superseded(_)) => {}
             // Another collector has deleted the copy of a tombstone.

@@ -101,7 +101,7 @@ impl VolumeLister {
                 size_bytes: manifest.size_bytes,
                 created_at_unix_seconds: manifest.created_at_unix_seconds,
                 owner: manifest.owner.map(|owner| owner.name),
-                durability: encode_durability(manifest.durability),
+                durability: encode_durability(manifest.settings.durability),
                 is_attached: manifest.attachment.is_some(),
                 problem: None,
             })),

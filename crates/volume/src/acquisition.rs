@@ -176,7 +176,7 @@ impl Acquirer {
     }
 
     fn request_log(&self, manifest: &Manifest) {
-        if manifest.durability == Durability::Replicated {
+        if manifest.settings.durability == Durability::Replicated {
             self.logs.request_replicated_log();
         }
     }
@@ -266,8 +266,8 @@ impl Acquirer {
                     continue;
                 }
             };
-            next.epoch_durability = next.durability;
-            let log = match next.durability {
+            next.epoch_durability = next.settings.durability;
+            let log = match next.settings.durability {
                 Durability::Store => self.logs.store_log.clone(),
                 Durability::Replicated => self.logs.open_replicated_log().await?,
             };

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Durability, IoLimits, Manifest, Schedule};
+use super::{InheritedSettings, Manifest, Schedule, is_default};
 use crate::ExportToken;
 
 /// The part of a volume's description that is the same in each response to one request.
@@ -10,22 +10,16 @@ use crate::ExportToken;
 pub struct RequestResult {
     pub size_bytes: u64,
     pub token: ExportToken,
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub durability: Durability,
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub limits: IoLimits,
+    #[serde(flatten)]
+    pub settings: InheritedSettings,
     #[serde(default, skip_serializing_if = "is_default")]
     pub schedule: Option<Schedule>,
 }
 
-fn is_default<T: Default + PartialEq>(value: &T) -> bool {
-    *value == T::default()
-}
-
 impl Manifest {
     pub fn get_current_result(&self) -> RequestResult {
-        let &Self { size_bytes, token, durability, limits, schedule, .. } = self;
-        RequestResult { size_bytes, token, durability, limits, schedule }
+        let &Self { size_bytes, token, settings, schedule, .. } = self;
+        RequestResult { size_bytes, token, settings, schedule }
     }
 
     /// Returns the result as of the commit of `request_id`, or the current one if it is unknown.

@@ -208,7 +208,7 @@ impl VolumeOperations {
             id: manifest.id.to_string(),
             size_bytes: result.size_bytes,
             created_at_unix_seconds: manifest.created_at_unix_seconds,
-            durability: encode_durability(result.durability),
+            durability: encode_durability(result.settings.durability),
             epoch: manifest.epoch.0,
             owner: manifest.owner.as_ref().map(|owner| owner.name.clone()),
             uri: format_export_uri(&self.node, address, &export_name),
@@ -223,8 +223,8 @@ impl VolumeOperations {
             schedule: result.schedule.map(|Schedule { interval_seconds, retention_seconds }| {
                 SnapshotSchedule { interval_seconds, retention_seconds }
             }),
-            max_iops: result.limits.max_iops.map(u64::from),
-            max_bandwidth: result.limits.max_bandwidth.map(u64::from),
+            max_iops: result.settings.limits.max_iops.map(u64::from),
+            max_bandwidth: result.settings.limits.max_bandwidth.map(u64::from),
             is_temporary: manifest.is_temporary,
             space: None,
         }

@@ -80,9 +80,9 @@ fn connections_and_unflushed_writes_survive_changes_of_the_class() {
             assert_eq!(cluster.get_owner_name("v0").await.unwrap(), "server-0");
         }
         // A repetition of the first request has no effect.
-        let durability = cluster.read_manifest("v0").await.durability;
+        let durability = cluster.read_manifest("v0").await.settings.durability;
         assert_eq!(set_durability(cluster, 10, "v0", Replicated).await, Replicated);
-        assert_eq!(cluster.read_manifest("v0").await.durability, durability);
+        assert_eq!(cluster.read_manifest("v0").await.settings.durability, durability);
         assert_eq!(cluster.read_manifest("v0").await.epoch.0, 5);
         join_all(loads.into_iter().map(Load::finish)).await;
     });

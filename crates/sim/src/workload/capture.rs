@@ -43,7 +43,7 @@ impl Workload {
         let find_cache = || find_manifest().map(get_cache_mode);
         let (id, started_at) = (self.allocate_request_id(), self.runtime.now());
         let (token, cache) = (find_token(), find_cache());
-        let last_loss = find_manifest().unwrap_or_default().last_write_loss;
+        let last_loss = find_manifest().map(|it| it.last_write_loss).unwrap_or_default();
         let min_loss_ages = find_manifest().map(|it| self.cluster.store.get_min_loss_ages(it.id));
         let find_ownership = || find_manifest().map(|manifest| (manifest.epoch, manifest.owner));
         let ownership = find_ownership();

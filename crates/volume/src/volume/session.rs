@@ -143,7 +143,7 @@ impl Session {
     }
 
     pub fn get_limits(&self) -> IoLimits {
-        self.volume.0.state.read(|state| state.get_manifest().limits)
+        self.volume.0.state.read(|state| state.get_manifest().settings.limits)
     }
 
     /// Declares that the client's connection ends if this session ends before the epoch does.

@@ -53,7 +53,7 @@ pub fn run_test(test: impl AsyncFnOnce(Fixture)) {
 impl Fixture {
     pub async fn create_volume(&self, id: VolumeId) {
         let manifest =
-            Manifest { id, state: VolumeState::Ready, size_bytes: 1 << 30, ..Manifest::default() };
+            Manifest { size_bytes: 1 << 30, ..Manifest::new(id, "", VolumeState::Ready) };
         swap_record(&self.store, &keys::get_manifest_key(id), None, manifest).await.unwrap();
     }
 

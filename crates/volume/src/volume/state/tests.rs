@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Wake, Waker};
 
 use snapdisk_format::manifest::Manifest;
+use snapdisk_format::manifest::VolumeState;
 use snapdisk_format::{EntryNumber, VolumeId, WriteSequence};
 use snapdisk_log::WritePosition;
 use snapdisk_records::Versioned;
@@ -59,7 +60,10 @@ impl<'a> Waiter<'a> {
 fn run_test(config: EngineConfig, test: impl FnOnce(&StateCell, &WriteBuffer)) {
     let mut state = None;
     Simulation::run(1, async |simulation| {
-        let manifest = Versioned { value: Manifest::default(), etag: ETag("1".into()) };
+        let manifest = Versioned {
+            value: Manifest::new(VolumeId(0), "", VolumeState::Ready),
+            etag: ETag("1".into()),
+        };
         state = Some(State::new(&simulation.get_runtime(), config.into(), manifest, Vec::new()));
     });
     let cell = StateCell::new(state.unwrap(), Weak::<NoScheduler>::new());

@@ -1,0 +1,97 @@
+//! The gateway that is attached to a volume.
+
+use std::time::Duration;
+
+use crc_fast::CrcAlgorithm;
+use serde::{Deserialize, Serialize};
+
+use super::Manifest;
+use crate::{AttachmentId, WriteSequence};
+
+/// The last write of a gateway that a volume has applied. Numbers start at 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayPosition {
+    pub attachment: AttachmentId,
+    pub write_number: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attachment {
+    /// The attachment, and the last of its writes that the manifest's root contains.
+    pub position: GatewayPosition,
+    /// Describes the gateway's host and process to operators.
+    pub holder: String,
+    /// A takeover may have lost acknowledged writes that the gateway has yet to resend.
+    pub is_replay_pending: bool,
+    /// The owner serves only the gateway under its lease, so a takeover need not wait for that lease.
+    /// Needs format version 2.
+    #[serde(default)]
+    pub is_exclusive: bool,
+    /// An earlier owner may serve the gateway for this long after this manifest was stored.
+    #[serde(default)]
+    pub earlier_lease_milliseconds: u64,
+}
+
+impl Attachment {
+    pub fn new(position: GatewayPosition, holder: String) -> Self {
+        Self {
+            position,
+            holder,
+            is_replay_pending: false,
+            is_exclusive: false,
+            earlier_lease_milliseconds: 0,
+        }
+    }
+}
+
+/// A digest of where a gateway's clients connect, such as a host and a socket path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EndpointId(u64);
+
+impl EndpointId {
+    pub fn new(description: &str) -> Self {
+        Self(crc_fast::checksum(CrcAlgorithm::Crc64Nvme, description.as_bytes()))
+    }
+
+    /// Returns the different identifier that this endpoint has while format version 1 is active.
+    /// A second call reverses that.
+    pub fn convert_to_format_1(self) -> Self {
+        Self(!self.0)
+    }
+}
+
+/// A volume's current attachment or, without one, its most recent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LatestAttachment {
+    pub id: AttachmentId,
+    /// A gateway of an earlier release sends none.
+    pub endpoint: Option<EndpointId>,
+    /// `endpoint` is a result of [`EndpointId::convert_to_format_1`]. Earlier releases drop this field.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_endpoint_converted: bool,
+    /// Part of the gateway's export name. The next attachment inherits it only if it has the same
+    /// endpoint, and no write lies between the two.
+    pub name_salt: u64,
+    /// The volume's last write when the attachment ended.
+    pub end_sequence: Option<WriteSequence>,
+}
+
+impl Manifest {
+    /// Returns the current attachment if its identifier is `id`.
+    pub fn find_attachment(&self, id: AttachmentId) -> Option<&Attachment> {
+        self.attachment.as_ref().filter(|attachment| attachment.position.attachment == id)
+    }
+
+    /// Returns for how long after a read of this manifest its attachment must not end.
+    pub fn get_earlier_lease(&self) -> Duration {
+        Duration::from_millis(
+            self.attachment.as_ref().map_or(0, |it| it.earlier_lease_milliseconds),
+        )
+    }
+
+    /// Reports whether `previous` has an attachment that this manifest lacks.
+    pub fn ends_attachment(&self, previous: &Manifest) -> bool {
+        let previous = previous.attachment.as_ref();
+        previous.is_some_and(|it| self.find_attachment(it.position.attachment).is_none())
+    }
+}
