@@ -11,6 +11,7 @@ pub mod harness;
 mod http_api;
 mod images;
 mod kernel;
+mod known_issues;
 mod long_outage;
 mod memory;
 mod monitoring;

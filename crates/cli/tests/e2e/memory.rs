@@ -12,12 +12,10 @@ use snapdisk_format::manifest::{Manifest, Snapshot};
 use snapdisk_format::{SnapshotId, keys};
 use tokio::time::sleep;
 
-use crate::harness::{
-    Cluster, ClusterOptions, HANG_TIMEOUT, ServerProcess, connect_nbd, wait_until,
-};
+use crate::harness::{Cluster, ClusterOptions, HANG_TIMEOUT, ServerProcess, connect_nbd};
 use crate::store::connect_to_store;
 
-fn get_peak_memory_mib(server: &ServerProcess) -> u64 {
+pub fn get_peak_memory_mib(server: &ServerProcess) -> u64 {
     let status =
         std::fs::read_to_string(format!("/proc/{}/status", server.process.get_pid())).unwrap();
     let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
@@ -139,12 +137,7 @@ async fn reads_of_evicted_data_have_bounded_memory() {
     let export_name = volume["export_name"].as_str().unwrap();
     let client = connect_nbd(&cluster.servers[0], export_name).await.unwrap();
     let owner = &cluster.servers[cluster.find_owner("a").await.unwrap()];
-    wait_until("the owner has a replica set", async || {
-        let mut servers = owner.create_client().get_status().await.unwrap().servers.into_iter();
-        let status = servers.find(|server| server.name == owner.name);
-        status.and_then(|status| status.replication).is_some_and(|status| status.peers.len() == 2)
-    })
-    .await;
+    owner.wait_for_replica_set().await;
     cluster.set_store_faults(json!({"is_unavailable": true})).await;
     sleep(Duration::from_secs(3)).await;
     let runtime = snapdisk_runtime::system::create_runtime();

@@ -14,7 +14,7 @@ use tempfile::TempDir;
 use super::process::create_program_command;
 use super::{
     CommandOutput, PortRange, Process, create_http_client, create_https_client,
-    create_snapdisk_command, get_repository, run_command,
+    create_snapdisk_command, get_repository, run_command, wait_until,
 };
 
 const ADMIN_DIRECTORY: &str = "pki/admin";
@@ -79,6 +79,17 @@ impl ServerProcess {
         self.process
             .wait_for_http_success(&self.create_http_client(), &format!("{}/healthz", self.api_url))
             .await;
+    }
+
+    pub async fn wait_for_replica_set(&self) {
+        wait_until("the server has a replica set", async || {
+            let mut servers = self.create_client().get_status().await.unwrap().servers.into_iter();
+            let status = servers.find(|server| server.name == self.name);
+            status
+                .and_then(|status| status.replication)
+                .is_some_and(|status| status.peers.len() == 2)
+        })
+        .await;
     }
 
     /// Kills the server if it runs, and starts it again with the same name, ports and cache.
