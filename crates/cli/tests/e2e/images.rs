@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use serde_json::json;
 
@@ -49,6 +49,35 @@ async fn pads_an_unaligned_image_and_exports_a_snapshot() {
     cluster.run_cli("volume export base@imported output.raw").await.expect_success();
     let output = fs::read(cluster.get_directory().join("output.raw")).unwrap();
     assert_eq!(output, [[9; 700].as_slice(), &[0; 324]].concat());
+}
+
+#[tokio::test]
+async fn hyphen_names_standard_input_and_output() {
+    let cluster = Cluster::start(1).await;
+    let mut expected = vec![0; 80 * MIB as usize + 512];
+    for (index, byte) in expected.iter_mut().enumerate().step_by(509) {
+        if matches!(index as u64 / MIB, 3..9 | 20..75) {
+            *byte = (index % 251) as u8;
+        }
+    }
+    let input_path = cluster.get_directory().join("input.raw");
+    fs::write(&input_path, &expected).unwrap();
+    let run_volume_command = async |verb, input: Stdio| {
+        let command = cluster.create_command(&["volume", verb, "base", "-", "--json"]);
+        tokio::process::Command::from(command).stdin(input).output().await.unwrap()
+    };
+
+    let refusal = run_volume_command("import", Stdio::piped()).await;
+    let message = String::from_utf8_lossy(&refusal.stderr);
+    assert!(!refusal.status.success() && message.contains("save a stream to a file"), "{message}");
+    let import = run_volume_command("import", File::open(input_path).unwrap().into()).await;
+    assert!(import.status.success(), "{import:?}");
+
+    let export = run_volume_command("export", Stdio::null()).await;
+    assert!(export.status.success(), "{}", String::from_utf8_lossy(&export.stderr));
+    assert!(export.stdout == expected, "the output of {} bytes differs", export.stdout.len());
+    assert!(!cluster.get_directory().join("-").exists());
+    assert_eq!(cluster.run_cli_json("snapshot list base").await, json!([]));
 }
 
 #[tokio::test]

@@ -3,16 +3,17 @@
 mod format;
 
 use std::fs::File;
-use std::io::{Seek, SeekFrom};
+use std::io::{self, IsTerminal, Seek, SeekFrom, Write};
 use std::ops::Range;
+use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, FileTypeExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use rustix::fs::SeekFrom::{Data, Hole};
 use rustix::io::Errno;
@@ -42,6 +43,8 @@ const MAX_CHUNKS_IN_FLIGHT: usize = 32;
 const BLOCK_STATUS_BYTES: u64 = 1 << 30;
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const SILENT_SERVER_TIMEOUT: Duration = Duration::from_secs(20);
+/// The file name that stands for standard input or output.
+const STANDARD_STREAM_PATH: &str = "-";
 const PROGRESS_COUNTS: &str = "{bytes}/{total_bytes}";
 
 /// Create a volume from a raw disk image or a block device, skipping holes and zeros
@@ -50,6 +53,7 @@ const PROGRESS_COUNTS: &str = "{bytes}/{total_bytes}";
 pub struct ImportArguments {
     /// The name of the new volume
     name: String,
+    /// A file or a block device, or - for standard input that is redirected from one
     file: PathBuf,
     /// The volume's size [default: the image's, rounded up to 512 bytes]
     #[arg(long, value_parser = parse_size)]
@@ -64,18 +68,20 @@ pub struct ImportArguments {
 
 /// Save a snapshot, or a volume as it is now, as a sparse raw disk image
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  snapdisk volume export work@clean work.raw")]
+#[command(after_help = "Examples:
+  snapdisk volume export work@clean work.raw
+  snapdisk volume export work - | zstd > work.raw.zst")]
 pub struct ExportArguments {
     #[arg(value_name = "NAME[@SNAPSHOT]")]
     source: VolumeOrSnapshot,
-    /// The file to create, which must not exist
+    /// The file to create, which must not exist, or - for standard output
     file: PathBuf,
 }
 
 pub async fn run_import(arguments: ImportArguments, options: &ClientOptions) -> Result<()> {
     let ImportArguments { name, file: path, size, raw, durability } = arguments;
     let describe_error = || format!("cannot import {}", path.display());
-    let mut file = File::open(&path).with_context(describe_error)?;
+    let mut file = open_image(&path).with_context(describe_error)?;
     let image_bytes = inspect_image(&mut file, raw).with_context(describe_error)?;
     let size_bytes = size.unwrap_or(image_bytes.next_multiple_of(SECTOR_BYTES));
     ensure!(
@@ -154,13 +160,20 @@ async fn delete_staging_volume(api: &ApiClient, name: &str, force: bool) -> Resu
     }
 }
 
+fn open_image(path: &Path) -> io::Result<File> {
+    if path.as_os_str() == STANDARD_STREAM_PATH {
+        return io::stdin().as_fd().try_clone_to_owned().map(File::from);
+    }
+    File::open(path)
+}
+
 /// Returns the size of a raw image. `is_raw` skips the detection of other formats.
 fn inspect_image(file: &mut File, is_raw: bool) -> Result<u64> {
     let file_type = file.metadata()?.file_type();
     ensure!(!file_type.is_dir(), "it is a directory");
     ensure!(
         file_type.is_file() || file_type.is_block_device(),
-        "it is neither a file nor a block device"
+        "it is neither a file nor a block device; save a stream to a file, and import that"
     );
     let size_bytes = file.seek(SeekFrom::End(0))?;
     // For example a file of /proc, or one that is still being written.
@@ -218,12 +231,50 @@ fn find_file_data(file: &File, range: Range<u64>) -> Result<Option<Range<u64>>> 
 
 pub async fn run_export(arguments: ExportArguments, options: &ClientOptions) -> Result<()> {
     let ExportArguments { source, file: path } = arguments;
-    let describe_error = || format!("cannot export to {}", path.display());
-    ensure!(path.symlink_metadata().is_err(), "{}: it exists", describe_error());
-    // Only a complete image gets the final name.
-    let directory = std::path::absolute(&path)?.with_file_name("");
-    let file = tempfile::NamedTempFile::new_in(&directory).with_context(describe_error)?;
+    if path.as_os_str() == STANDARD_STREAM_PATH {
+        return export_to_stdout(source, options).await.context("cannot export to standard output");
+    }
+    let result = export_to_file(source, &path, options).await;
+    let path = path.display().to_string();
+    let size_bytes = result.with_context(|| format!("cannot export to {path}"))?;
+    options.print(&json!({ "file": path, "size_bytes": size_bytes }), |_| {
+        format!("Exported {} to {path}.", format_size(size_bytes))
+    })
+}
 
+async fn export_to_stdout(source: VolumeOrSnapshot, options: &ClientOptions) -> Result<()> {
+    ensure!(!io::stdout().is_terminal(), "it is a terminal; redirect it to a file or a pipe");
+    let output = Arc::new(File::from(io::stdout().as_fd().try_clone_to_owned()?));
+    read_snapshot(source, options, async |client| stream_image(&client, &output).await).await
+}
+
+/// Returns the image's size.
+async fn export_to_file(
+    source: VolumeOrSnapshot,
+    path: &Path,
+    options: &ClientOptions,
+) -> Result<u64> {
+    ensure!(path.symlink_metadata().is_err(), "it exists");
+    // Only a complete image gets the final name.
+    let directory = std::path::absolute(path)?.with_file_name("");
+    let (file, temporary_path) = tempfile::NamedTempFile::new_in(&directory)?.into_parts();
+    let file = Arc::new(file);
+    let save_image = async |client| {
+        let size_bytes = download_image(&client, &file).await?;
+        run_file_operation(&file, |file| Ok(file.sync_all()?)).await?;
+        temporary_path.persist_noclobber(path)?;
+        File::open(&directory)?.sync_all()?;
+        Ok(size_bytes)
+    };
+    read_snapshot(source, options, save_image).await
+}
+
+/// Runs `read` with a connection to the snapshot `source`, or to a temporary one of that volume.
+async fn read_snapshot<T>(
+    source: VolumeOrSnapshot,
+    options: &ClientOptions,
+    read: impl AsyncFnOnce(Client) -> Result<T>,
+) -> Result<T> {
     let api = options.create_client()?;
     // A volume can change during the copy, so the copy reads a temporary snapshot. That is the
     // first call, since a failover during an earlier one would go undetected.
@@ -249,25 +300,14 @@ pub async fn run_export(arguments: ExportArguments, options: &ClientOptions) -> 
             info.uri.parse()?
         };
         let client = monitor_server(&uri, connect(&uri, options)).await?;
-        let file = Arc::new(file.as_file().try_clone()?);
-        let size_bytes = monitor_server(&uri, download_image(&client, &file)).await?;
-        run_file_operation(&file, |file| Ok(file.sync_all()?)).await?;
-        Ok(size_bytes)
+        monitor_server(&uri, read(client)).await
     };
-    let result = run_interruptible(copy).await.and_then(|size_bytes| {
-        file.persist_noclobber(&path)?;
-        File::open(&directory)?.sync_all()?;
-        Ok(size_bytes)
-    });
+    let result = run_interruptible(copy).await;
     if is_temporary {
         let deletion = api.delete_snapshot(&source.volume, &snapshot).await;
         deletion.with_context(|| format!("cannot delete the temporary snapshot {bare_name}"))?;
     }
-    let size_bytes = result.with_context(describe_error)?;
-    let path = path.display().to_string();
-    options.print(&json!({ "file": path, "size_bytes": size_bytes }), |_| {
-        format!("Exported {} to {path}.", format_size(size_bytes))
-    })
+    result
 }
 
 async fn find_snapshot(
@@ -286,19 +326,53 @@ async fn download_image(client: &Client, file: &Arc<File>) -> Result<u64> {
     let size_bytes = client.get_export().size_bytes;
     file.set_len(size_bytes)?;
     let bar = create_progress_bar("Exporting", PROGRESS_COUNTS, size_bytes)?;
-    let windows = split_range(0..size_bytes, BLOCK_STATUS_BYTES);
-    let ranges = stream::iter(windows)
-        .map(|window| find_export_data(client, window))
-        .buffered(MAX_CHUNKS_IN_FLIGHT)
-        .map_ok(|ranges| stream::iter(ranges).map(Ok))
-        .try_flatten();
-    copy_ranges(ranges, &bar, async |chunk| {
+    copy_ranges(list_export_data(client), &bar, async |chunk| {
         let data = client.read(chunk.start, (chunk.end - chunk.start) as u32).await?;
         run_file_operation(file, move |file| Ok(file.write_all_at(&data, chunk.start)?)).await
     })
     .await?;
     client.disconnect().await;
     Ok(size_bytes)
+}
+
+/// Writes the whole image in order, with zeros for its holes, since `output` may not be seekable.
+async fn stream_image(client: &Client, output: &Arc<File>) -> Result<()> {
+    let size_bytes = client.get_export().size_bytes;
+    let bar = create_progress_bar("Exporting", PROGRESS_COUNTS, size_bytes)?;
+    let write_data = async |data: Bytes| {
+        bar.inc(data.len() as u64);
+        run_file_operation(output, move |mut file| Ok(file.write_all(&data)?)).await
+    };
+    let zeros = Bytes::from(vec![0; CHUNK_BYTES as usize]);
+    let write_zeros = async |hole| {
+        for chunk in split_range(hole, CHUNK_BYTES) {
+            write_data(zeros.slice(..(chunk.end - chunk.start) as usize)).await?;
+        }
+        anyhow::Ok(())
+    };
+    let read_chunk = async |chunk: Range<u64>| {
+        Ok((client.read(chunk.start, (chunk.end - chunk.start) as u32).await?, chunk))
+    };
+    let reads = split_into_chunks(list_export_data(client)).map_ok(read_chunk);
+    let mut reads = std::pin::pin!(reads.try_buffered(MAX_CHUNKS_IN_FLIGHT));
+    let mut written_bytes = 0;
+    while let Some((data, chunk)) = reads.try_next().await? {
+        write_zeros(written_bytes..chunk.start).await?;
+        write_data(data).await?;
+        written_bytes = chunk.end;
+    }
+    write_zeros(written_bytes..size_bytes).await?;
+    client.disconnect().await;
+    Ok(())
+}
+
+/// Returns the parts of the export that may be nonzero, in ascending order.
+fn list_export_data(client: &Client) -> impl Stream<Item = Result<Range<u64>>> {
+    stream::iter(split_range(0..client.get_export().size_bytes, BLOCK_STATUS_BYTES))
+        .map(|window| find_export_data(client, window))
+        .buffered(MAX_CHUNKS_IN_FLIGHT)
+        .map_ok(|ranges| stream::iter(ranges).map(Ok))
+        .try_flatten()
 }
 
 /// Returns the parts of `window` that may be nonzero.
@@ -323,16 +397,20 @@ async fn find_export_data(client: &Client, mut window: Range<u64>) -> Result<Vec
 
 /// Runs `copy_chunk` concurrently on bounded parts of the ascending `ranges`.
 async fn copy_ranges(
-    ranges: impl futures::Stream<Item = Result<Range<u64>>>,
+    ranges: impl Stream<Item = Result<Range<u64>>>,
     bar: &ProgressBar,
     copy_chunk: impl AsyncFn(Range<u64>) -> Result<()>,
 ) -> Result<()> {
-    ranges
-        .map_ok(|range| stream::iter(split_range(range, CHUNK_BYTES)).map(Ok))
-        .try_flatten()
+    split_into_chunks(ranges)
         .inspect_ok(|chunk| bar.set_position(chunk.start))
         .try_for_each_concurrent(MAX_CHUNKS_IN_FLIGHT, |chunk| copy_chunk(chunk))
         .await
+}
+
+fn split_into_chunks(
+    ranges: impl Stream<Item = Result<Range<u64>>>,
+) -> impl Stream<Item = Result<Range<u64>>> {
+    ranges.map_ok(|range| stream::iter(split_range(range, CHUNK_BYTES)).map(Ok)).try_flatten()
 }
 
 fn split_range(range: Range<u64>, length: u64) -> impl Iterator<Item = Range<u64>> {
