@@ -104,6 +104,6 @@ impl Maintainer {
     }
 }
 
-fn find_required_pin(child: &Manifest) -> Option<Pin> {
+pub(crate) fn find_required_pin(child: &Manifest) -> Option<Pin> {
     child.get_origin_pin().filter(|_| !is_pin_stale(child))
 }

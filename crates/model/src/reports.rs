@@ -66,7 +66,8 @@ pub struct SpaceUsage {
     pub referenced_bytes: u64,
     /// The part of `referenced_bytes` that is shared with the volumes that this one was forked from.
     pub inherited_bytes: u64,
-    /// The size of all objects that this volume wrote, with its snapshots and uncollected garbage.
+    /// The size of all segments that this volume wrote, with its snapshots and uncollected garbage,
+    /// plus its share of a deleted parent, whose stored bytes are divided equally among its forks.
     pub stored_bytes: u64,
 }
 

@@ -62,6 +62,37 @@ async fn create_parent(host: &Host) -> VolumeId {
 }
 
 #[test]
+fn stored_bytes_of_all_volumes_add_up_after_their_ancestors_are_deleted() {
+    Simulation::run(1, async |simulation| {
+        let fixture = Fixture::start(&simulation).await;
+        let host = &fixture.host;
+        create_parent(host).await;
+        // The pins of these forks fill several pages of a listing.
+        let siblings: Vec<_> = (0..40).map(|index| format!("sibling-{index}")).collect();
+        let mut forks = vec![("a", "b"), ("b", "c"), ("b", "d"), ("c", "e")];
+        forks.extend(siblings.iter().map(|name| ("a", name.as_str())));
+        let mut names = vec!["a"];
+        for (index, (source, name)) in (0..).zip(forks) {
+            host.fork_volume(source, None, name).await.unwrap();
+            host.write_blocks(name, [index], 3).await;
+            names.push(name);
+        }
+        for deleted_name in ["b", "a", "c", "d", "e"] {
+            let id = host.find_volume(deleted_name).await.id;
+            host.delete_volume(deleted_name).await;
+            collect_family(host, id).await.unwrap();
+            names.retain(|name| *name != deleted_name);
+            let mut total_bytes = 0;
+            for name in &names {
+                let manifest = host.find_volume(name).await;
+                total_bytes += host.maintainer.measure_space(&manifest).await.unwrap().stored_bytes;
+            }
+            assert_eq!(total_bytes, fixture.count_segment_bytes(), "without {deleted_name}");
+        }
+    });
+}
+
+#[test]
 fn unreadable_manifest_of_an_unrelated_volume_stops_no_drop() {
     for (is_refused, is_of_earlier_release) in [(false, false), (true, false), (true, true)] {
         Simulation::run(1, async |simulation| {
