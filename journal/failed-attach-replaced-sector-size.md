@@ -1,5 +1,7 @@
 # A failed attach replaced the recorded sector size
 
+Superseded by [The sector size is a property of the volume](sector-size-of-the-volume.md).
+
 **Found by** an independent test of the fix for [a moved partition](mbr-partition-moved.md), by a model.
 
 **How it showed.** `attach --sector-size 512` failed on a busy `--device`. The next attach, without options, had 512-byte sectors instead of 4 KiB, and an MBR partition read as zeros.

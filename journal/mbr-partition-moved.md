@@ -1,5 +1,7 @@
 # An MBR partition with unknown content moved
 
+Superseded by [The sector size is a property of the volume](sector-size-of-the-volume.md).
+
 **Found by** an independent test of the clients, by a model.
 
 **How it showed.** A new volume got a partition at sector 2048, with raw data. At the next attach it started at 1 MiB instead of 8 MiB, and read as zeros.

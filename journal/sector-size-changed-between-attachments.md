@@ -1,5 +1,7 @@
 # A volume's sector size changed between two attachments
 
+Superseded by [The sector size is a property of the volume](sector-size-of-the-volume.md).
+
 ## How it showed
 An independent test of the clients, by a model, used no fault and no option.
 

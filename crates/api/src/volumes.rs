@@ -11,6 +11,8 @@ pub struct VolumeInfo {
     /// Unlike the name, never reused.
     pub id: String,
     pub size_bytes: u64,
+    /// The logical block size of its kernel devices. Null for some imported and older volumes.
+    pub sector_size_bytes: Option<u64>,
     pub created_at_unix_seconds: u64,
     #[serde(default)]
     pub durability: DurabilityClass,
@@ -70,6 +72,9 @@ pub struct VolumeSummary {
 pub struct CreateVolumeRequest {
     pub name: String,
     pub size_bytes: u64,
+    /// 512 or 4096. Null for 4096, or for 512 if `size_bytes` is not a multiple of 4096.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sector_size_bytes: Option<u64>,
     /// Null for `store`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub durability: Option<DurabilityClass>,
@@ -80,6 +85,9 @@ pub struct CreateVolumeRequest {
 #[serde(default, deny_unknown_fields)]
 pub struct UpdateVolumeRequest {
     pub durability: Option<DurabilityClass>,
+    /// 512 or 4096. A change moves the partitions of an MBR, and is refused while the volume is attached.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sector_size_bytes: Option<u64>,
     /// Reads and writes a second: at least 50, or 0 for no limit.
     pub max_iops: Option<u64>,
     /// Bytes read and written a second: at least 1 MiB, or 0 for no limit.

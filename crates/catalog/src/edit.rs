@@ -295,7 +295,10 @@ impl UserEdit {
             &UserEdit::Delete { with_snapshots, force } => {
                 delete_volume(manifest, with_snapshots, force)?;
             }
-            UserEdit::Configure(settings) => settings.apply(manifest),
+            UserEdit::Configure(settings) => {
+                settings.check_attachment(manifest)?;
+                settings.apply(manifest);
+            }
             UserEdit::RecordMove => {}
         }
         Ok(None)

@@ -3,12 +3,14 @@
 use std::num::NonZeroU64;
 
 use serde::{Deserialize, Serialize};
-use snapdisk_format::manifest::{Durability, Manifest};
+use snapdisk_format::manifest::{Durability, Manifest, SectorSizeRecord};
+use snapdisk_model::CatalogError;
 
 /// `None` keeps the volume's value: in a new volume the default, and in a fork its source's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VolumeSettings {
     pub durability: Option<Durability>,
+    pub sector_size: Option<SectorSizeRecord>,
     /// Zero removes the limit.
     pub max_iops: Option<u64>,
     /// In bytes a second. Zero removes the limit.
@@ -16,8 +18,19 @@ pub struct VolumeSettings {
 }
 
 impl VolumeSettings {
+    /// A connected device cannot change its sector size.
+    pub(crate) fn check_attachment(self, manifest: &Manifest) -> Result<(), CatalogError> {
+        if self.sector_size.is_some() && manifest.attachment.is_some() {
+            let name = &manifest.name;
+            let message = format!("volume {name} is attached; detach it to set its sector size");
+            return Err(CatalogError::InUse(message));
+        }
+        Ok(())
+    }
+
     pub(crate) fn apply(self, manifest: &mut Manifest) {
         manifest.settings.durability = self.durability.unwrap_or(manifest.settings.durability);
+        manifest.sector_size = self.sector_size.unwrap_or(manifest.sector_size);
         let limits = &mut manifest.settings.limits;
         limits.max_iops = self.max_iops.map_or(limits.max_iops, NonZeroU64::new);
         limits.max_bandwidth = self.max_bandwidth.map_or(limits.max_bandwidth, NonZeroU64::new);

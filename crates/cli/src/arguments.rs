@@ -7,9 +7,14 @@ use std::str::FromStr;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, ErrorCode};
+use snapdisk_format::manifest::SectorSize;
 pub use snapdisk_host::VolumeOrSnapshot;
 
 use crate::output::format_size;
+
+pub fn parse_sector_size(text: &str) -> Result<SectorSize, String> {
+    SectorSize::from_bytes(parse_size(text)?).map_err(|error| error.to_string())
+}
 
 /// Parses a size. A one-letter unit is binary, as in `truncate`, `lvcreate` and `qemu-img`.
 pub fn parse_size(text: &str) -> Result<u64, String> {

@@ -5,11 +5,16 @@
 ///
 /// A variant is removed, with its checks, when rolling upgrades from the releases without it end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Feature {}
+pub enum Feature {
+    /// `volume set` changes a volume's sector size, and a gateway cannot.
+    FixedSectorSize,
+}
 
 impl Feature {
     /// Returns the first format version whose servers all support the feature.
     pub fn get_format_version(self) -> u16 {
-        match self {}
+        match self {
+            Self::FixedSectorSize => 4,
+        }
     }
 }

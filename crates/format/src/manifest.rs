@@ -3,6 +3,7 @@
 mod attachment;
 mod owner;
 mod request_result;
+mod sector_size;
 mod settings;
 mod snapshot;
 
@@ -11,7 +12,8 @@ use serde::{Deserialize, Serialize};
 pub use self::attachment::{Attachment, EndpointId, GatewayPosition, LatestAttachment};
 pub use self::owner::{ClientConnection, Incarnation, ReplaySource};
 pub use self::request_result::RequestResult;
-pub use self::settings::{Durability, InheritedSettings, IoLimits, Schedule, SectorSizeRecord};
+pub use self::sector_size::{InvalidSectorSize, SectorSize, SectorSizeRecord};
+pub use self::settings::{Durability, InheritedSettings, IoLimits, Schedule};
 pub use self::snapshot::{ForkOrigin, Snapshot, SnapshotKind};
 use crate::catalog::parse_volume_id;
 use crate::envelope::{Record, VersionRecord};

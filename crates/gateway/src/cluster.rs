@@ -330,7 +330,9 @@ impl Cluster {
 /// describes one server, or a credential that can be replaced.
 fn classify_refusal(call: &Call, refusal: Refusal) -> Refusal {
     let Refusal::Rejected(message) = refusal else { return refusal };
-    let is_attached = !matches!(call, Call::Resolve { .. } | Call::Attach(_));
+    // `RecordSectorSize` precedes the device, so its rejection fails no request of a client.
+    let is_attached =
+        !matches!(call, Call::Resolve { .. } | Call::Attach(_) | Call::RecordSectorSize { .. });
     if is_attached && DELETION_TEXTS.iter().any(|text| message.contains(text)) {
         Refusal::AttachmentEnded
     } else if is_attached || message.contains(NEWER_FORMAT_TEXT) {

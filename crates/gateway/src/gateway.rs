@@ -142,7 +142,8 @@ impl<C: Completion + Send + 'static> Gateway<C> {
         self.check_snapshot_name(&resolved).map(|()| resolved.sector_size)
     }
 
-    /// Replaces a record that [`Self::read_sector_size`] has returned. That of a snapshot stays.
+    /// Asks the volume's owner to accept `record`, which it refuses if partitions could move. Does
+    /// nothing for a snapshot.
     pub async fn record_sector_size(&self, record: SectorSizeRecord) -> Result<(), GatewayError> {
         let Export::Volume { volume, attachment } = self.context.export else { return Ok(()) };
         self.call_cluster(&Call::RecordSectorSize { volume, attachment, record }).await

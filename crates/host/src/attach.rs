@@ -225,15 +225,13 @@ async fn serve_device(
         state.record.device = None;
     }
     deadline.expire_on_failure(&gateway);
-    let mut replaced_sector_size = None;
     let connect = async {
         ensure!(!is_reloaded, "the device was disconnected during a reload");
         let requested_size = arguments.sector_size.or(arguments.default_sector_size);
-        let (sector_size, replaced_record) = tokio::select! {
+        let sector_size = tokio::select! {
             result = select_sector_size(&gateway, requested_size) => result?,
             () = signals.wait_for_signal() => bail!("interrupted before the device was ready"),
         };
-        replaced_sector_size = replaced_record;
         if let Some(path) = arguments.device.filter(|_| arguments.force) {
             free_replaced_device(&driver, &arguments.records, path, gateway.get_export()).await?;
         }
@@ -254,14 +252,7 @@ async fn serve_device(
     let mut device = match connected {
         Ok(device) => device,
         Err(error) => {
-            let detach = async {
-                if let Some(record) = replaced_sector_size
-                    && let Err(error) = gateway.record_sector_size(record).await
-                {
-                    tracing::warn!(%error, "cannot restore the sector size record {record:?}");
-                }
-                detach_gateway(&gateway, arguments, state).await
-            };
+            let detach = detach_gateway(&gateway, arguments, state);
             let detached = run_until_second_signal(signals, detach).await;
             return Err(classify_connect_error(error, detached));
         }

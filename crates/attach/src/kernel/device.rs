@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::OptionFuture;
 use rustix::thread::{CapabilitySet, capabilities};
+use snapdisk_format::manifest::SectorSize;
 use snapdisk_runtime::{PeerCloseProbe, Task};
 use tokio::sync::{Mutex, oneshot};
 use tokio::task::JoinHandle;
@@ -19,7 +20,7 @@ use super::device_path::DevicePath;
 use super::error::{DeviceError, describe_error};
 use super::netlink::{ConnectParameters, NbdNetlink};
 use super::request_load::{RequestLoad, is_resize_blocking};
-use super::sector_size::SectorSize;
+use super::sector_size::get_device_size_bytes;
 use super::socket::{RequestTracker, create_connection, enlarge_send_buffer};
 use crate::nbd_gateway::NbdGateway;
 use crate::transmission::ConnectionEnd;
@@ -110,7 +111,7 @@ impl Driver {
                 netlink,
                 &ConnectParameters {
                     index: path.map(|path| path.index),
-                    size_bytes: sector_size.get_device_size_bytes(export.size_bytes),
+                    size_bytes: get_device_size_bytes(sector_size, export.size_bytes),
                     block_size_bytes: sector_size.get_bytes(),
                     request_timeout,
                     reconnect_timeout,
@@ -450,7 +451,7 @@ impl Device {
         }
         let DeviceIdentity { path, backend_identifier, sector_size } = self.identity.clone();
         let volume_size_bytes = gateway.get_export_info().size_bytes;
-        let size_bytes = sector_size.get_device_size_bytes(volume_size_bytes);
+        let size_bytes = get_device_size_bytes(sector_size, volume_size_bytes);
         let driver = self.driver.clone();
         let resize = driver.run_command(move |netlink| {
             let _guard = guard;

@@ -11,29 +11,23 @@ use super::device_path::DevicePath;
 
 #[derive(Debug, thiserror::Error)]
 pub enum DeviceError {
-    #[error("invalid sector size {0:?}: expected 512 or 4096")]
-    InvalidSectorSize(String),
     #[error(
-        "the volume's partition table, whose first partition starts at sector {first_sector}, may \
-         count in either sector size: pass --sector-size 512 or --sector-size 4096"
+        "the sector size is {volume_bytes}, but the content appears to be made for \
+         {content_bytes}-byte sectors: run `snapdisk volume set NAME --sector-size \
+         {content_bytes}` (for a snapshot, pass that option to attach), or pass --sector-size \
+         {volume_bytes} if the size is correct"
     )]
-    AmbiguousSectorSize { first_sector: u64 },
+    SectorSizeMismatch { volume_bytes: u64, content_bytes: u64 },
     #[error(
-        "the LVM logical volume at offset {offset} has a partition table for 4 KiB sectors: pass \
-         --sector-size 4096, or --sector-size 512 if only a virtual machine uses that table"
+        "the volume has no sector size, and its MBR or container does not show one: pass \
+         --sector-size with that of the disk on which it was made, 512 or 4096"
     )]
-    LogicalVolumeTable { offset: u64 },
-    #[error(
-        "the volume's MBR or container does not show its sector size: pass --sector-size \
-         {previous_bytes} if it was created on the volume's last device, or --sector-size \
-         {other_bytes} if it is a copy of a disk with such sectors; a volume keeps that value"
-    )]
-    UncertainSectorSize { previous_bytes: u64, other_bytes: u64 },
-    #[error("cannot read or write the record of the volume's sector size: {0}")]
+    UnknownSectorSize,
+    #[error("cannot select the sector size: {0}")]
     SectorSizeRecord(GatewayError),
     #[error(
-        "cannot read the volume at offset {offset} to detect its sector size: {cause}; pass \
-         --sector-size 512 or --sector-size 4096"
+        "cannot read the volume at offset {offset} to check its sector size: {cause}; \
+         --sector-size skips the check"
     )]
     UnreadableHeader { offset: u64, cause: BlockError },
     #[error(

@@ -30,7 +30,8 @@ pub use error::DeviceError;
 pub use inventory::{ConnectedDevice, list_connected_devices};
 pub use mapped_file::MappedFile;
 pub use operation::run_device_operation;
-pub use sector_size::{SectorSize, select_sector_size};
+pub use sector_size::{SectorEvidence, inspect_content, select_sector_size};
+pub use snapdisk_format::manifest::SectorSize;
 pub use socket::is_peer_closed;
 pub use socket_clients::SocketClients;
 

@@ -10,7 +10,7 @@ use snapdisk_host::attach::{AttachOptions, ReadyReport, check_credentials};
 use snapdisk_host::process::is_dry_run;
 
 use super::host::{RecordOptions, StateOptions};
-use crate::arguments::{VolumeOrSnapshot, parse_address, parse_size};
+use crate::arguments::{VolumeOrSnapshot, parse_address, parse_sector_size, parse_size};
 use crate::client::ClientOptions;
 use crate::output::print_line;
 use crate::process::{
@@ -34,11 +34,12 @@ pub struct Arguments {
     /// The kernel device to use [default: a free one]
     #[arg(long, value_name = "/dev/nbdN")]
     device: Option<DevicePath>,
-    /// The kernel device's logical block size, 512 or 4096 [default: $SNAPDISK_SECTOR_SIZE, or that of the volume's content]
-    #[arg(long, value_name = "BYTES", conflicts_with = "socket")]
+    /// The sector size that the volume must have, 512 or 4096; it replaces the default of an empty volume [default: $SNAPDISK_SECTOR_SIZE]
+    #[arg(long, value_name = "SIZE", value_parser = parse_sector_size, conflicts_with = "socket")]
     sector_size: Option<SectorSize>,
     // A separate argument, since `conflicts_with` would also apply to the variable.
     #[arg(long, hide = true, env = "SNAPDISK_SECTOR_SIZE", value_name = "SNAPDISK_SECTOR_SIZE")]
+    #[arg(value_parser = parse_sector_size)]
     default_sector_size: Option<SectorSize>,
     /// Accept writes to a snapshot and discard them at the end, so that a mount can replay its journal
     #[arg(long)]

@@ -13,9 +13,10 @@ use snapdisk_api::{
     ForkVolumeRequest, MoveVolumeRequest, ResetExportRequest, ResizeVolumeRequest,
     RestoreVolumeRequest, TokenCondition, VolumeInfo, VolumeSummary,
 };
+use snapdisk_format::manifest::SectorSize;
 
 use super::snapshot::format_schedule;
-use crate::arguments::{SnapshotName, VolumeOrSnapshot, parse_size};
+use crate::arguments::{SnapshotName, VolumeOrSnapshot, parse_sector_size, parse_size};
 use crate::client::ClientOptions;
 use crate::output::{format_fields, format_size, format_table, format_time, print_line};
 
@@ -28,6 +29,9 @@ pub enum Command {
         /// Such as 512MiB or 20G; K, M, G and T are powers of 1024
         #[arg(long, value_parser = parse_size)]
         size: u64,
+        /// The logical block size of its kernel devices: 512 or 4096 [default: 4096 if that divides --size]
+        #[arg(long, value_name = "SIZE", value_parser = parse_sector_size)]
+        sector_size: Option<SectorSize>,
         /// Where a flush saves: store (the object store) or replicated (three servers' disks) [default: store]
         #[arg(long, value_name = "CLASS")]
         durability: Option<DurabilityClass>,
@@ -129,8 +133,10 @@ pub struct DetachArguments {
 pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
     let client = options.create_client()?;
     match command {
-        Command::Create { name, size, durability } => {
-            let request = CreateVolumeRequest { name, size_bytes: size, durability };
+        Command::Create { name, size, sector_size, durability } => {
+            let sector_size_bytes = sector_size.map(SectorSize::get_bytes);
+            let request =
+                CreateVolumeRequest { name, size_bytes: size, sector_size_bytes, durability };
             options.print(&client.create_volume(&request).await?, format_volume)
         }
         Command::List if options.json => {
@@ -250,6 +256,7 @@ fn format_volume(volume: &VolumeInfo) -> String {
     let mut fields = vec![
         ("Name", volume.name.clone()),
         ("Size", format_size(volume.size_bytes)),
+        ("Sector size", volume.sector_size_bytes.map_or("not set".to_owned(), |it| it.to_string())),
         ("Durability", volume.durability.to_string()),
         ("URI", volume.uri.clone()),
         ("Owner", volume.owner.as_deref().unwrap_or("none").to_owned()),

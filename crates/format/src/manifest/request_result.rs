@@ -2,13 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{InheritedSettings, Manifest, Schedule, is_default};
+use super::{InheritedSettings, Manifest, Schedule, SectorSizeRecord, is_default};
 use crate::ExportToken;
 
 /// The part of a volume's description that is the same in each response to one request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RequestResult {
     pub size_bytes: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub sector_size: SectorSizeRecord,
     pub token: ExportToken,
     #[serde(flatten)]
     pub settings: InheritedSettings,
@@ -18,8 +20,8 @@ pub struct RequestResult {
 
 impl Manifest {
     pub fn get_current_result(&self) -> RequestResult {
-        let &Self { size_bytes, token, settings, schedule, .. } = self;
-        RequestResult { size_bytes, token, settings, schedule }
+        let &Self { size_bytes, sector_size, token, settings, schedule, .. } = self;
+        RequestResult { size_bytes, sector_size, token, settings, schedule }
     }
 
     /// Returns the result as of the commit of `request_id`, or the current one if it is unknown.

@@ -28,23 +28,6 @@ pub enum Durability {
     Replicated,
 }
 
-/// The sector size of the last kernel device that could write the content, and whether the user
-/// requested it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum SectorSizeRecord {
-    #[default]
-    Unknown,
-    Detected512,
-    Detected4096,
-    Requested512,
-    Requested4096,
-}
-
-impl SectorSizeRecord {
-    /// The first format version whose servers keep this record.
-    pub const FORMAT_VERSION: u16 = 3;
-}
-
 /// A volume's rate limits. Any limit needs format version 2.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IoLimits {

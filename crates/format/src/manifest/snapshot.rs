@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::settings::SectorSizeRecord;
+use super::sector_size::SectorSizeRecord;
 use super::{Manifest, is_default};
 use crate::catalog::Pin;
 use crate::root::Root;

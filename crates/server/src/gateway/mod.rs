@@ -17,7 +17,7 @@ use snapdisk_catalog::{find_content_source, find_snapshot};
 use snapdisk_cluster::{
     IfOwnerless, MoveVolume, Node, OwnerError, Phase, Placement, VolumeLocation,
 };
-use snapdisk_format::manifest::{Incarnation, SectorSizeRecord};
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_nbd::ServerHandshake;
 use snapdisk_nbd::option::ReplyType;
@@ -184,8 +184,7 @@ impl GatewayService {
             volume: manifest.id,
             token: manifest.token,
             snapshot: snapshot.map(|snapshot| snapshot.id),
-            sector_size: (self.node.store.is_format_active(SectorSizeRecord::FORMAT_VERSION))
-                .then_some(snapshot.map_or(manifest.sector_size, |it| it.sector_size)),
+            sector_size: Some(snapshot.map_or(manifest.sector_size, |it| it.sector_size)),
             servers: sample_upgraded_addresses(
                 &self.context.cluster,
                 self.node.runtime.random_u64(),

@@ -4,6 +4,8 @@ use snapdisk_api::{
     ApiError, DurabilityClass, ErrorCode, RequestId, UpdateVolumeRequest, VolumeInfo,
 };
 use snapdisk_catalog::{NewVolume, UserEdit, VolumeSettings};
+use snapdisk_format::Feature;
+use snapdisk_format::manifest::{SectorSize, SectorSizeRecord};
 
 use super::VolumeOperations;
 use crate::durability::decode_durability;
@@ -18,6 +20,13 @@ fn validate_limit(name: &str, value: Option<u64>, minimum: u64) -> Result<(), Ap
     Err(ApiError::new(ErrorCode::InvalidArgument, message))
 }
 
+pub(super) fn decode_sector_size(bytes: Option<u64>) -> Result<Option<SectorSizeRecord>, ApiError> {
+    match bytes.map(SectorSize::from_bytes).transpose() {
+        Ok(size) => Ok(size.map(|size| SectorSizeRecord::new(size, true))),
+        Err(error) => Err(ApiError::new(ErrorCode::InvalidArgument, error.to_string())),
+    }
+}
+
 impl VolumeOperations {
     /// A change of the durability class stalls the volume's clients like a move.
     pub async fn update_volume(
@@ -26,12 +35,19 @@ impl VolumeOperations {
         name: &str,
         request: UpdateVolumeRequest,
     ) -> Result<VolumeInfo, ApiError> {
-        self.require_current_format(request_id, name, "a change of a volume's settings").await?;
-        let UpdateVolumeRequest { durability, max_iops, max_bandwidth } = request;
+        let UpdateVolumeRequest { durability, sector_size_bytes, max_iops, max_bandwidth } =
+            request;
+        let sector_size = decode_sector_size(sector_size_bytes)?;
+        self.require_format(request_id, name, 2, "a change of a volume's settings").await?;
+        if sector_size.is_some() {
+            let version = Feature::FixedSectorSize.get_format_version();
+            self.require_format(request_id, name, version, "a change of the sector size").await?;
+        }
         validate_limit("max_iops", max_iops, MIN_IOPS_LIMIT)?;
         validate_limit("max_bandwidth", max_bandwidth, MIN_BANDWIDTH_LIMIT)?;
         let settings = VolumeSettings {
             durability: durability.map(decode_durability),
+            sector_size,
             max_iops,
             max_bandwidth,
         };
@@ -45,32 +61,33 @@ impl VolumeOperations {
         durability: Option<DurabilityClass>,
     ) -> Result<NewVolume<'a>, ApiError> {
         if durability == Some(DurabilityClass::Replicated) {
-            self.require_current_format(request_id, name, "durability `replicated`").await?;
+            self.require_format(request_id, name, 2, "durability `replicated`").await?;
         }
         let mut volume = NewVolume::from(name);
         volume.settings.durability = durability.map(decode_durability);
         Ok(volume)
     }
 
-    /// A server of format version 1 would drop the settings from a manifest that it rewrites.
-    async fn require_current_format(
+    /// A server of a format before `version` would ignore or drop the setting `feature`.
+    async fn require_format(
         &self,
         request_id: RequestId,
         name: &str,
+        version: u16,
         feature: &str,
     ) -> Result<(), ApiError> {
         let store = &self.node.store;
         let check = || async {
-            if !store.is_format_active(2) {
+            if store.get_format_version() < version {
                 // Another server may have seen the activation, and executed an earlier attempt.
                 self.cluster_settings.get_settings().await?;
             }
-            if store.is_format_active(2) {
+            if store.get_format_version() >= version {
                 return Ok(());
             }
             let message = format!(
-                "{feature} needs format version 2, but version {} is active; `snapdisk status` \
-                 names the servers to upgrade",
+                "{feature} needs format version {version}, but version {} is active; \
+                 `snapdisk status` names the servers to upgrade",
                 store.get_format_version()
             );
             Err(ApiError::new(ErrorCode::FailedPrecondition, message))

@@ -8,10 +8,11 @@ use snapdisk_api::{
 };
 use snapdisk_catalog::{self as catalog, LOSS_REPLY_DELAY, UnsavedWrites, UserEdit};
 use snapdisk_cluster::Placement;
-use snapdisk_format::manifest::{Manifest, RequestResult, Schedule};
+use snapdisk_format::manifest::{Manifest, RequestResult, Schedule, SectorSize, SectorSizeRecord};
 use snapdisk_records::read_manifest;
 
 use super::VolumeOperations;
+use super::settings::decode_sector_size;
 use super::snapshots::require_snapshot;
 use crate::durability::encode_durability;
 use crate::export_uri::format_export_uri;
@@ -31,9 +32,14 @@ impl VolumeOperations {
         request: CreateVolumeRequest,
         is_temporary: bool,
     ) -> Result<VolumeInfo, ApiError> {
-        let CreateVolumeRequest { name, size_bytes, durability } = &request;
+        let CreateVolumeRequest { name, size_bytes, sector_size_bytes, durability } = &request;
+        // An import fills a temporary volume with existing content, which the default may not fit.
+        let default_sector_size = (!is_temporary)
+            .then(|| SectorSizeRecord::new(SectorSize::get_default(*size_bytes), false));
+        let sector_size = decode_sector_size(*sector_size_bytes)?.or(default_sector_size);
         let mut volume = self.define_new_volume(request_id, name, *durability).await?;
         volume.is_temporary = is_temporary;
+        volume.settings.sector_size = sector_size;
         let attempt = || self.creator.create_volume(request_id, volume, *size_bytes);
         let manifest =
             self.creator.run_request(&self.edit_router, request_id, name, attempt).await?;
@@ -207,6 +213,7 @@ impl VolumeOperations {
             name: manifest.name.clone(),
             id: manifest.id.to_string(),
             size_bytes: result.size_bytes,
+            sector_size_bytes: result.sector_size.get_size().map(SectorSize::get_bytes),
             created_at_unix_seconds: manifest.created_at_unix_seconds,
             durability: encode_durability(result.settings.durability),
             epoch: manifest.epoch.0,

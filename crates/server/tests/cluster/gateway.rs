@@ -1,5 +1,6 @@
 //! The stalls that a gateway's client sees. It must see no error.
 
+mod sector_size;
 mod snapshot_leases;
 mod stalls;
 

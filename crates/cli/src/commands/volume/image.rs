@@ -24,6 +24,8 @@ use snapdisk_api::{
     ErrorCode, ForkVolumeRequest, SnapshotInfo, TokenCondition, VolumeInfo,
     format_export_snapshot_name, format_import_name,
 };
+use snapdisk_attach::kernel::{SectorEvidence, inspect_content};
+use snapdisk_format::manifest::SectorSize;
 use snapdisk_nbd::{Client, Command, ExtentFlags, NbdUri, Request, Response};
 use snapdisk_protocol::dial_server;
 use snapdisk_runtime::Network;
@@ -32,12 +34,11 @@ use tokio::io::AsyncReadExt;
 
 use self::format::detect_container;
 use super::format_volume;
-use crate::arguments::{VolumeOrSnapshot, parse_size};
+use crate::arguments::{VolumeOrSnapshot, parse_sector_size, parse_size};
 use crate::client::ClientOptions;
 use crate::output::{create_progress_bar, format_size};
 use crate::process::TerminationSignals;
 
-const SECTOR_BYTES: u64 = 512;
 const CHUNK_BYTES: u64 = 2 << 20;
 const MAX_CHUNKS_IN_FLIGHT: usize = 32;
 const BLOCK_STATUS_BYTES: u64 = 1 << 30;
@@ -55,9 +56,12 @@ pub struct ImportArguments {
     name: String,
     /// A file or a block device, or - for standard input that is redirected from one
     file: PathBuf,
-    /// The volume's size [default: the image's, rounded up to 512 bytes]
+    /// The volume's size [default: the image's, rounded up to a whole sector]
     #[arg(long, value_parser = parse_size)]
     size: Option<u64>,
+    /// That of the disk on which the image was made: 512 or 4096 [default: the one that its content shows]
+    #[arg(long, value_name = "SIZE", value_parser = parse_sector_size)]
+    sector_size: Option<SectorSize>,
     /// Import the file's bytes although they look like a container, an archive or compressed data
     #[arg(long)]
     raw: bool,
@@ -79,11 +83,16 @@ pub struct ExportArguments {
 }
 
 pub async fn run_import(arguments: ImportArguments, options: &ClientOptions) -> Result<()> {
-    let ImportArguments { name, file: path, size, raw, durability } = arguments;
+    let ImportArguments { name, file: path, size, sector_size, raw, durability } = arguments;
     let describe_error = || format!("cannot import {}", path.display());
     let mut file = open_image(&path).with_context(describe_error)?;
     let image_bytes = inspect_image(&mut file, raw).with_context(describe_error)?;
-    let size_bytes = size.unwrap_or(image_bytes.next_multiple_of(SECTOR_BYTES));
+    let sector_size = match sector_size {
+        None => detect_sector_size(&file, image_bytes).await.with_context(describe_error)?,
+        requested_size => requested_size,
+    };
+    let sector_bytes = sector_size.unwrap_or(SectorSize::Bytes512).get_bytes();
+    let size_bytes = size.unwrap_or(image_bytes.next_multiple_of(sector_bytes));
     ensure!(
         size_bytes >= image_bytes,
         "--size {size_bytes} is less than the image's {image_bytes} bytes"
@@ -91,9 +100,13 @@ pub async fn run_import(arguments: ImportArguments, options: &ClientOptions) -> 
 
     let api = options.create_client()?;
     // The fork inherits the class, and a cluster that lacks it refuses before the copy.
-    let staging = create_staging_volume(&api, &name, size_bytes, durability)
-        .await
-        .with_context(describe_error)?;
+    let request = CreateVolumeRequest {
+        name: name.clone(),
+        size_bytes,
+        sector_size_bytes: sector_size.map(SectorSize::get_bytes),
+        durability,
+    };
+    let staging = create_staging_volume(&api, request).await.with_context(describe_error)?;
     // Only a complete copy gets the final name, by a fork.
     let copy = async {
         let uri = staging.uri.parse()?;
@@ -114,13 +127,12 @@ pub async fn run_import(arguments: ImportArguments, options: &ClientOptions) -> 
     options.print(&api.get_volume(&name).await?, format_volume)
 }
 
-/// Creates the volume that an import of `name` writes to. It replaces that of a killed import.
+/// Creates the volume that the import of `request` writes to. It replaces that of a killed import.
 async fn create_staging_volume(
     api: &ApiClient,
-    name: &str,
-    size_bytes: u64,
-    durability: Option<DurabilityClass>,
+    request: CreateVolumeRequest,
 ) -> Result<VolumeInfo> {
+    let name = &request.name;
     let create_error = |message| ApiError::new(ErrorCode::AlreadyExists, message);
     if find_volume(api, name).await?.is_some() {
         bail!(create_error(format!("volume {name} already exists")));
@@ -132,7 +144,7 @@ async fn create_staging_volume(
         let deletion = delete_staging_volume(api, &name, false).await;
         deletion.context("cannot replace the volume of another import")?;
     }
-    let request = CreateVolumeRequest { name, size_bytes, durability };
+    let request = CreateVolumeRequest { name, ..request };
     Ok(api.with_temporary_objects().create_volume(&request).await?)
 }
 
@@ -182,6 +194,19 @@ fn inspect_image(file: &mut File, is_raw: bool) -> Result<u64> {
         bail!(container);
     }
     Ok(size_bytes)
+}
+
+/// Returns `None` if the image may depend on a sector size that it does not prove.
+async fn detect_sector_size(file: &File, image_bytes: u64) -> io::Result<Option<SectorSize>> {
+    let read = async |offset, length| {
+        let mut data = vec![0; length as usize];
+        file.read_exact_at(&mut data, offset).map(|()| data)
+    };
+    Ok(match inspect_content(image_bytes, read).await? {
+        SectorEvidence::Independent => Some(SectorSize::get_default(image_bytes)),
+        SectorEvidence::Required(sector_size) => Some(sector_size),
+        SectorEvidence::Ambiguous { .. } => None,
+    })
 }
 
 async fn upload_image(file: &Arc<File>, image_bytes: u64, client: &Client) -> Result<()> {

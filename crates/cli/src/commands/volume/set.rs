@@ -2,9 +2,10 @@
 
 use anyhow::Result;
 use snapdisk_api::{DurabilityClass, UpdateVolumeRequest};
+use snapdisk_format::manifest::SectorSize;
 
 use super::format_volume;
-use crate::arguments::parse_size;
+use crate::arguments::{parse_sector_size, parse_size};
 use crate::client::ClientOptions;
 
 /// Change a volume's settings, also while it is in use
@@ -24,6 +25,9 @@ struct Changes {
     /// store or replicated; clients see a stall, as in a move
     #[arg(long, value_name = "CLASS")]
     durability: Option<DurabilityClass>,
+    /// 512 or 4096; a change moves the partitions of an MBR, and is refused while the volume is attached
+    #[arg(long, value_name = "SIZE", value_parser = parse_sector_size)]
+    sector_size: Option<SectorSize>,
     /// The most reads and writes a second; 0 removes the limit
     #[arg(long, value_name = "COUNT")]
     max_iops: Option<u64>,
@@ -37,8 +41,9 @@ fn parse_bandwidth(text: &str) -> Result<u64, String> {
 }
 
 pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
-    let Changes { durability, max_iops, max_bandwidth } = arguments.changes;
-    let request = UpdateVolumeRequest { durability, max_iops, max_bandwidth };
+    let Changes { durability, sector_size, max_iops, max_bandwidth } = arguments.changes;
+    let sector_size_bytes = sector_size.map(SectorSize::get_bytes);
+    let request = UpdateVolumeRequest { durability, sector_size_bytes, max_iops, max_bandwidth };
     let volume = options.create_client()?.update_volume(&arguments.name, &request).await?;
     options.print(&volume, format_volume)
 }

@@ -399,8 +399,9 @@ async fn sector_size_of_the_environment_applies_to_a_device() {
     let guest = Guest::boot().await;
     let cluster = start_cluster(1, "").await;
     let (program, address) = ("SNAPDISK_SECTOR_SIZE=512 snapdisk", &cluster.servers[0].nbd_address);
-    for (option, expected) in [("", "512\n"), ("--sector-size 4096", "4096\n")] {
-        let arguments = format!("work --device /dev/nbd0 {option}");
+    cluster.create_volume("other", 1 << 20).await;
+    for (arguments, expected) in [("work", "512\n"), ("other --sector-size 4096", "4096\n")] {
+        let arguments = format!("{arguments} --device /dev/nbd0");
         let gateway =
             GuestGateway::attach_with_program(&guest, program, "gateway", address, &arguments)
                 .await;

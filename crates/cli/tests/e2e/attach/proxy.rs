@@ -30,8 +30,6 @@ pub enum ProxyFault {
     DropSectorSizeCalls,
     /// Like `DropSectorSizeCalls`, and also drops every query and detach.
     DropRequestsAfterAttach,
-    /// Drops every `RecordSectorSize` call after the first that a server has executed.
-    DropLaterSectorSizeCalls,
     /// Relays every `RecordSectorSize` call, but not its reply.
     DropSectorSizeReplies,
 }
@@ -50,7 +48,7 @@ struct State {
     acknowledged: u64,
     discarded_bytes: usize,
     has_outage_ended: bool,
-    has_recorded_sector_size: bool,
+    has_relayed_sector_size_call: bool,
     delayed_write: Option<(FrameWriter, FrameReader)>,
 }
 
@@ -93,22 +91,21 @@ impl Proxy {
     }
 
     /// Reports whether a server has executed a `RecordSectorSize` call.
-    pub fn has_recorded_sector_size(&self) -> bool {
-        self.state.lock().has_recorded_sector_size
+    pub fn has_relayed_sector_size_call(&self) -> bool {
+        self.state.lock().has_relayed_sector_size_call
     }
 
     async fn relay_sector_size_call(&self, call: &Call) -> Result<Vec<u8>> {
         if self.state.lock().has_outage_ended {
             return self.rewrite_call(call, |(): &mut ()| ()).await;
         }
-        let is_dropped = match self.fault {
-            ProxyFault::DropSectorSizeCalls | ProxyFault::DropRequestsAfterAttach => true,
-            ProxyFault::DropLaterSectorSizeCalls => self.has_recorded_sector_size(),
-            _ => false,
-        };
+        let is_dropped = matches!(
+            self.fault,
+            ProxyFault::DropSectorSizeCalls | ProxyFault::DropRequestsAfterAttach
+        );
         ensure!(!is_dropped, "the proxy dropped the call");
-        let mark_recorded = |(): &mut ()| self.state.lock().has_recorded_sector_size = true;
-        let response = self.rewrite_call(call, mark_recorded).await?;
+        let response = self.rewrite_call(call, |(): &mut ()| ()).await?;
+        self.state.lock().has_relayed_sector_size_call = true;
         ensure!(self.fault != ProxyFault::DropSectorSizeReplies, "the proxy dropped the reply");
         Ok(response)
     }

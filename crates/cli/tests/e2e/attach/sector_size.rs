@@ -1,9 +1,9 @@
-//! A device's sector size and size fit the volume without an option.
+//! A device has the sector size of its volume.
 
 use super::device::GuestGateway;
 use super::proxy::{Proxy, ProxyFault};
 use super::start_cluster;
-use crate::harness::Guest;
+use crate::harness::{Cluster, Guest};
 
 const CREATE_MBR: &str = r"printf 'n\np\n1\n2048\n+32M\nw\n' | busybox fdisk -u /dev/nbd0";
 const CREATE_GPT: &str = "echo ,32M | sfdisk --quiet --label gpt /dev/nbd0";
@@ -59,12 +59,13 @@ async fn resize_to_a_partial_sector_grows_the_device_and_allows_the_next_attach(
             resize2fs {device}; fallocate --length 2G mount/large"
         ))
         .await;
-    for (arguments, expected) in
-        [("work", "512\n3000000000\n"), ("work --sector-size 4096", "4096\n2999996416\n")]
+    for (setting, expected) in
+        [("--max-iops 0", "4096\n2999996416\n"), ("--sector-size 512", "512\n3000000000\n")]
     {
         guest.run_script("umount mount").await;
         gateway.terminate().await;
-        gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+        cluster.run_cli(&format!("volume set work {setting}")).await.expect_success();
+        gateway = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
         gateway.check_and_remount().await;
         let script =
             format!("[[ -s mount/large ]]; blockdev --getss --getsize64 {}", gateway.device);
@@ -72,79 +73,101 @@ async fn resize_to_a_partial_sector_grows_the_device_and_allows_the_next_attach(
     }
 }
 
-#[tokio::test]
-async fn opaque_container_of_a_new_volume_needs_the_option_once() {
-    let guest = Guest::boot().await;
-    let cluster = start_cluster(2, "").await;
-    let expect_sector_size = async |arguments: &str, expected: &str| {
-        let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
-        let output = guest.run_script(&format!("blockdev --getss {}", gateway.device)).await;
-        assert_eq!(output.trim(), expected, "{arguments}");
-        gateway.terminate().await;
-    };
-    let expect_refusal = async |target: &str| {
-        let address = &cluster.servers[0].nbd_address;
-        let script = format!("timeout 20 snapdisk attach {target} --server {address}");
-        let output = guest.try_run_script(&script).await;
-        assert!(output.exit_code == 1 && output.text.contains("pass --sector-size"), "{output:?}");
-    };
-    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
-    guest.run_script(&format!(r"printf 'LUKS\xba\xbe\0\1' >{}", gateway.device)).await;
+async fn expect_sector_size(guest: &Guest, cluster: &Cluster, arguments: &str, expected: u64) {
+    let gateway = GuestGateway::attach_to_cluster(guest, cluster, arguments).await;
+    let output = guest.run_script(&format!("blockdev --getss {}", gateway.device)).await;
+    assert_eq!(output, format!("{expected}\n"), "{arguments}");
     gateway.terminate().await;
-    cluster.run_cli("snapshot create work@one").await.expect_success();
-    expect_refusal("work").await;
-    expect_sector_size("work --sector-size 4096", "4096").await;
-    expect_sector_size("work", "4096").await;
-    cluster.run_cli("volume fork work copy").await.expect_success();
-    expect_sector_size("work --sector-size 512", "512").await;
-    expect_sector_size("work", "512").await;
+}
 
-    expect_sector_size("copy", "4096").await;
-    expect_refusal("work@one").await;
-    cluster.run_cli("volume restore work@one").await.expect_success();
-    expect_refusal("work").await;
+async fn expect_refusal(guest: &Guest, cluster: &Cluster, arguments: &str, expected: &str) {
+    let address = &cluster.servers[0].nbd_address;
+    let script = format!("timeout 60 snapdisk attach {arguments} --server {address}");
+    let output = guest.try_run_script(&script).await;
+    assert!(output.exit_code == 1 && output.text.contains(expected), "{arguments}: {output:?}");
 }
 
 #[tokio::test]
-async fn partition_with_unknown_content_does_not_move() {
+async fn snapshots_forks_and_restores_carry_the_size_and_only_set_changes_it() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(2, "").await;
+    let get_size = async |command| cluster.run_cli_json(command).await["sector_size_bytes"].take();
+    assert_eq!(get_size("volume show work").await, 4096);
+    assert_eq!(get_size("volume create unaligned --size 1049088").await, 512);
+    assert_eq!(get_size("volume create disk --size 1M --sector-size 512").await, 512);
+    cluster.run_cli("snapshot create disk@one").await.expect_success();
+    expect_refusal(&guest, &cluster, "disk --sector-size 4096", "volume set disk").await;
+
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, "disk").await;
+    cluster.run_cli("volume set disk --sector-size 4096").await.expect_failure("is attached");
+    gateway.terminate().await;
+    cluster.run_cli("volume set disk --sector-size 1024").await.expect_failure("512 or 4096");
+    assert_eq!(get_size("volume set disk --sector-size 4KiB").await, 4096);
+    expect_sector_size(&guest, &cluster, "disk", 4096).await;
+
+    assert_eq!(get_size("volume fork disk new").await, 4096);
+    assert_eq!(get_size("volume fork disk@one old").await, 512);
+    expect_sector_size(&guest, &cluster, "disk@one --sector-size 4096", 4096).await;
+    expect_sector_size(&guest, &cluster, "disk@one", 512).await;
+    cluster.run_cli("volume restore disk@one").await.expect_success();
+    expect_sector_size(&guest, &cluster, "disk", 512).await;
+}
+
+#[tokio::test]
+async fn container_keeps_its_sector_size_and_its_import_needs_the_option_once() {
     let guest = Guest::boot().await;
     let cluster = start_cluster(1, "").await;
-    let (arguments, address) = ("work --device /dev/nbd0", &cluster.servers[0].nbd_address);
-    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
-    guest.run_script("echo 2048,,83 | sfdisk --quiet /dev/nbd0; echo saved >/dev/nbd0p1").await;
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
+    guest.run_script(&format!(r"printf 'LUKS\xba\xbe\0\1' >{}", gateway.device)).await;
     gateway.terminate().await;
-    let script = format!("timeout 20 snapdisk attach {arguments} --server {address}");
-    let output = guest.try_run_script(&script).await;
-    assert!(output.exit_code == 1 && output.text.contains("pass --sector-size 4096"), "{output:?}");
-    for option in ["--sector-size 4096", ""] {
-        let arguments = format!("{arguments} {option}");
-        let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, &arguments).await;
-        assert_eq!(guest.run_script("head -c 5 /dev/nbd0p1; echo").await, "saved\n");
-        gateway.terminate().await;
+    expect_refusal(&guest, &cluster, "work --sector-size 512", "has 4096-byte sectors").await;
+    expect_sector_size(&guest, &cluster, "work", 4096).await;
+
+    cluster.run_cli("volume export work image").await.expect_success();
+    let get_size = async |command| cluster.run_cli_json(command).await["sector_size_bytes"].take();
+    assert_eq!(get_size("volume import explicit image --sector-size 4096").await, 4096);
+    assert!(get_size("volume import copy image").await.is_null());
+    expect_refusal(&guest, &cluster, "copy", "has no sector size").await;
+    expect_sector_size(&guest, &cluster, "copy --sector-size 4096", 4096).await;
+    expect_sector_size(&guest, &cluster, "copy", 4096).await;
+}
+
+#[tokio::test]
+async fn import_selects_the_sector_size_that_the_image_proves() {
+    let cluster = Cluster::start(1).await;
+    // The partition fits the image only with 512-byte sectors, and the volume with both sizes.
+    let mbr = [(454, &[1, 0, 0, 0, 0, 4][..]), (510, &[0x55, 0xaa])];
+    let gpt = [mbr[0], mbr[1], (450, &[0xee]), (4096, b"EFI PART")];
+    for (name, fields, expected) in
+        [("mbr", &mbr[..], 512), ("gpt", &gpt, 4096), ("raw", &[], 4096)]
+    {
+        let mut image = vec![0; 1 << 20];
+        for (offset, bytes) in fields {
+            image[*offset..][..bytes.len()].copy_from_slice(bytes);
+        }
+        std::fs::write(cluster.get_directory().join(name), image).unwrap();
+        let volume = cluster.run_cli_json(&format!("volume import {name} {name} --size 1G")).await;
+        assert_eq!(volume["sector_size_bytes"], expected, "{name}");
     }
 }
 
 #[tokio::test]
-async fn failed_attach_keeps_the_recorded_sector_size() {
+async fn leftover_signature_does_not_move_a_partition() {
     let guest = Guest::boot().await;
     let cluster = start_cluster(1, "").await;
-    let address = &cluster.servers[0].nbd_address;
-    cluster.create_volume("other", 1 << 20).await;
-    let arguments = "other --device /dev/nbd1";
-    GuestGateway::attach_with_program(&guest, "snapdisk", "other", address, arguments).await;
-    let arguments = "work --device /dev/nbd0 --sector-size 4096";
-    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
-    guest.run_script("echo 2048,,83 | sfdisk --quiet /dev/nbd0; echo saved >/dev/nbd0p1").await;
-    gateway.terminate().await;
-
-    let arguments = "work --device /dev/nbd1 --sector-size 512";
-    let script = format!("snapdisk attach {arguments} --server {address}");
-    let output = guest.try_run_script(&script).await;
-    assert!(output.exit_code == 1 && output.text.contains("/dev/nbd1"), "{output:?}");
-
-    GuestGateway::attach_to_cluster(&guest, &cluster, "work --device /dev/nbd0").await;
-    let script = "blockdev --getss /dev/nbd0; head -c 5 /dev/nbd0p1; echo";
-    assert_eq!(guest.run_script(script).await, "4096\nsaved\n");
+    let run_on_device = async |option: &str, script: &str| {
+        let arguments = format!("work --device /dev/nbd0 {option}");
+        let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, &arguments).await;
+        let output = guest.run_script(&format!("{script}\nhead -c 6 /dev/nbd0p1")).await;
+        assert_eq!(output, "saved\n", "{arguments}");
+        gateway.terminate().await;
+    };
+    run_on_device("", "echo 2048,,83 | sfdisk --quiet /dev/nbd0; echo saved >/dev/nbd0p1").await;
+    // With 512-byte sectors, the partition would start at this signature.
+    run_on_device("", "printf XFSB | dd of=/dev/nbd0 bs=1M seek=1 status=none").await;
+    expect_refusal(&guest, &cluster, "work", "pass --sector-size 4096").await;
+    run_on_device("--sector-size 4096", "").await;
+    run_on_device("", "").await;
 }
 
 #[tokio::test]
@@ -169,75 +192,24 @@ async fn timeout_of_the_sector_size_selection_exits_with_the_retry_code() {
     assert_eq!(exit_codes, [75; 3], "{outputs:#?}");
 }
 
-/// `run_attach` gets a command that requests 512-byte sectors through a proxy with `fault`. It must
-/// end that command after the size is recorded, and before a device is connected.
-async fn expect_unchanged_sector_size(
-    fault: ProxyFault,
-    run_attach: impl AsyncFnOnce(&Guest, &Proxy, &str),
-) {
+#[tokio::test]
+async fn attach_that_gets_no_reply_to_its_request_keeps_the_sector_size() {
     let guest = Guest::boot().await;
     let cluster = start_cluster(1, "").await;
-    cluster.create_volume("other", 1 << 20).await;
-    let address = &cluster.servers[0].nbd_address;
-    GuestGateway::attach(&guest, "other", address, "other --device /dev/nbd1").await;
     let arguments = "work --device /dev/nbd0 --sector-size 4096";
     let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
     guest.run_script("echo 2048,,83 | sfdisk --quiet /dev/nbd0; echo saved >/dev/nbd0p1").await;
     gateway.terminate().await;
 
-    let proxy = Proxy::start(&cluster, fault).await;
+    let proxy = Proxy::start(&cluster, ProxyFault::DropSectorSizeReplies).await;
     let command = format!("snapdisk attach work --sector-size 512 --server {}", proxy.address);
-    run_attach(&guest, &proxy, &command).await;
-
+    // On a slow host, the timeout can also expire before a server executes the call.
+    while !proxy.has_relayed_sector_size_call() {
+        let output = guest.try_run_script(&format!("{command} --stall-timeout 5s")).await;
+        assert!(output.text.contains("exceeded the stall timeout"), "{output:?}");
+    }
     proxy.end_outage();
     let gateway = GuestGateway::attach(&guest, "gateway", &proxy.address, "work").await;
     let output = guest.run_script(&format!("blockdev --getss {}", gateway.device)).await;
     assert_eq!(output, "4096\n", "an attach without a device changed the sector size");
-}
-
-async fn expect_unchanged_sector_size_after_signal(signal: &str) {
-    let run_attach = async |guest: &Guest, proxy: &Proxy, command: &str| {
-        let script = format!(
-            "({command} & echo $! >failed.pid; wait $! || true; touch failed.exited) &>failed.log &
-            until [[ -s failed.pid ]]; do sleep 0.1; done"
-        );
-        guest.run_script(&script).await;
-        while !proxy.has_recorded_sector_size() {
-            guest.run_script("sleep 0.1; cat failed.log; [[ ! -e failed.exited ]]").await;
-        }
-        let script = format!(
-            "kill -{signal} $(<failed.pid); until [[ -e failed.exited ]]; do sleep 0.1; done"
-        );
-        guest.run_script(&script).await;
-    };
-    expect_unchanged_sector_size(ProxyFault::DropSectorSizeReplies, run_attach).await;
-}
-
-/// An open bug: only the gateway's memory has the replaced record.
-#[tokio::test]
-#[should_panic(expected = "an attach without a device changed the sector size")]
-async fn attach_that_is_killed_before_the_connect_keeps_the_recorded_sector_size() {
-    expect_unchanged_sector_size_after_signal("KILL").await;
-}
-
-/// An open bug: the record is restored only after a reply has confirmed its replacement.
-#[tokio::test]
-#[should_panic(expected = "an attach without a device changed the sector size")]
-async fn interrupted_attach_keeps_the_recorded_sector_size() {
-    expect_unchanged_sector_size_after_signal("TERM").await;
-}
-
-/// An open bug: no later attach repeats a restore that has timed out.
-#[tokio::test]
-#[should_panic(expected = "an attach without a device changed the sector size")]
-async fn attach_that_fails_in_an_outage_keeps_the_recorded_sector_size() {
-    let run_attach = async |guest: &Guest, proxy: &Proxy, command: &str| {
-        // On a slow host, the timeout can also expire before the size is recorded.
-        while !proxy.has_recorded_sector_size() {
-            let script = format!("{command} --device /dev/nbd1 --stall-timeout 5s");
-            let output = guest.try_run_script(&script).await;
-            assert!(output.text.contains("exceeded the stall timeout"), "{output:?}");
-        }
-    };
-    expect_unchanged_sector_size(ProxyFault::DropLaterSectorSizeCalls, run_attach).await;
 }
