@@ -284,16 +284,21 @@ async fn serve_device(
         result => result,
     };
     let prepare = async {
-        check_step(device.disable_scheduler(&gateway, create_device_command).await)?;
+        let disabled = device.disable_scheduler(&gateway, create_device_command).await;
         if is_reloaded {
-            return Ok(());
+            return check_step(disabled);
         }
+        disabled?;
         check_step(device.scan_partitions(&gateway, create_device_command).await)
     };
     let (is_ready, scanned) = tokio::select! {
         () = signals.wait_for_signal() => (false, Ok(())),
         result = prepare => (result.is_ok(), result),
     };
+    if is_resumed && let Err(error) = scanned {
+        // The device still has an I/O scheduler. Without a detach, its requests wait for the next resume.
+        return Err(error.into());
+    }
     if is_ready {
         if !is_reloaded {
             report_ready(&gateway, arguments, report);

@@ -20,6 +20,7 @@ use super::device_path::DevicePath;
 use super::error::{DeviceError, describe_error};
 use super::netlink::{ConnectParameters, NbdNetlink};
 use super::request_load::{RequestLoad, is_resize_blocking};
+use super::scheduler::open_active_scheduler;
 use super::sector_size::get_device_size_bytes;
 use super::socket::{RequestTracker, create_connection, enlarge_send_buffer};
 use crate::nbd_gateway::NbdGateway;
@@ -174,6 +175,9 @@ impl Driver {
         gateway: &NbdGateway,
         identity: &DeviceIdentity,
     ) -> Result<DeviceConnection, DeviceError> {
+        // A refusal before the reconnect leaves the device's requests waiting for a later resume.
+        open_active_scheduler(&identity.path.get_name())
+            .map_err(describe_error("disabling the I/O scheduler"))?;
         let reconnect_timeout = gateway.get_config().stall_timeout.min(MAX_STALL_TIMEOUT);
         for _ in 0..BUSY_RETRY_COUNT {
             let (kernel_socket, connection) = DeviceConnection::create(gateway)?;

@@ -11,6 +11,7 @@ mod mapped_file;
 mod netlink;
 mod operation;
 mod request_load;
+mod scheduler;
 mod sector_size;
 mod socket;
 mod socket_clients;

@@ -12,6 +12,7 @@ use rustix::ioctl::{NoArg, Opcode, ioctl, opcode};
 use super::device::{CommandFactory, DeviceIdentity, DeviceOperation, Driver};
 use super::device_node::{find_device_node, open_device};
 use super::error::{DeviceError, describe_error};
+use super::scheduler::disable_scheduler;
 use super::write_back::{flush_device, list_partitions, write_back_device};
 
 /// `BLKRRPART` of `<linux/fs.h>`.
@@ -53,19 +54,6 @@ pub async fn run_device_operation(
         return Ok(());
     }
     run(&device?, &path.get_name()).map_err(describe_error(ioctl_name))
-}
-
-fn disable_scheduler(name: &str) -> io::Result<()> {
-    let path = format!("/sys/block/{name}/queue/scheduler");
-    if fs::read_to_string(&path).is_ok_and(|it| it.contains("[none]") || it.trim() == "none") {
-        return Ok(());
-    }
-    fs::write(&path, "none").map_err(|cause| {
-        io::Error::other(format!(
-            "{cause}; with an I/O scheduler, reads can return wrong data: make {path} writable, or \
-             write `none` to it on the host"
-        ))
-    })
 }
 
 /// `open` has scanned the partitions, unless the driver was loaded with `max_part=0`.

@@ -48,6 +48,7 @@ async fn packaged_server_starts_with_its_configuration_file_and_notifies_systemd
     let mut extract = Command::new("dpkg-deb");
     extract.current_dir(directory).args(["--extract", package.trim(), "root"]);
     run_command(extract).await.expect_success();
+    assert!(directory.join("root/lib/udev/rules.d/90-snapdisk-nbd.rules").is_file());
 
     let ports = PortRange::reserve();
     let create_command = |arguments: &[&str]| {

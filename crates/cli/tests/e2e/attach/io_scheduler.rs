@@ -42,7 +42,7 @@ async fn signals_to_writers_misdirect_no_reply_on_linux_6_12() {
     gateway.terminate().await;
 }
 
-/// An open bug: a server receives a valid request, and cannot know that the driver has changed its tag.
+/// A limit on hosts without the udev rule: a server receives a valid request, and cannot know that the driver has changed its tag.
 #[tokio::test]
 #[should_panic(expected = "the driver matched a reply with another request")]
 async fn signals_to_writers_misdirect_no_reply_with_nbd_client() {
@@ -98,4 +98,37 @@ async fn read_only_sysfs_is_refused_only_while_the_device_has_a_scheduler() {
         ))
         .await;
     GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await.terminate().await;
+}
+
+#[tokio::test]
+async fn resume_that_cannot_disable_the_scheduler_is_refused_and_loses_no_write() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let address = &cluster.servers[0].nbd_address;
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    guest
+        .run_script(&format!(
+            "echo retained | dd of=/dev/nbd0 bs=4K conv=sync oflag=direct status=none
+            echo mq-deadline >{SCHEDULER_PATH}; kill -KILL $(<gateway.pid)"
+        ))
+        .await;
+    gateway.wait_for_exit().await;
+    guest
+        .run_script(
+            "mount -o remount,bind,ro /sys
+            (echo pending | dd of=/dev/nbd0 bs=4K seek=1 conv=sync oflag=direct; touch written) &>/dev/null &",
+        )
+        .await;
+    let script = format!("timeout 60 snapdisk attach {ARGUMENTS} --server {address}");
+    let output = guest.try_run_script(&script).await;
+    assert!(output.exit_code == 1 && output.text.contains(SCHEDULER_PATH), "{output:?}");
+
+    guest.run_script("[[ ! -e written ]]; mount -o remount,bind,rw /sys").await;
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    let script = format!(
+        r"grep -qF '[none]' {SCHEDULER_PATH}; until [[ -e written ]]; do sleep 0.1; done
+        dd if=/dev/nbd0 bs=4K count=2 iflag=direct status=none | tr -d '\0'"
+    );
+    assert_eq!(guest.run_script(&script).await, "retained\npending\n");
+    gateway.terminate().await;
 }
