@@ -20,3 +20,7 @@ Treating future dates as young was rejected: it does not cover a forward error, 
 
 **Cost.** After a gap, the snapshots of a shorter interval stay longer. Repeated periods keep two snapshots each. A step back
 by one period still skips up to two. Owners of an earlier release apply the old rules.
+
+**A second clock.** One wrong date still cost one snapshot, and repeated starts with wrong dates one each. Expiry now also requires the age by the store's
+`Date` (`start_with_a_wrong_wall_clock_expires_no_snapshot_early`). Suspending expiry while the two clocks differ was rejected, since a constant skew would
+stop it for good. So was dating snapshots by the store, which would again leave a single clock.

@@ -37,6 +37,9 @@ pub enum Edit {
     RunSchedule {
         cluster_schedule: Schedule,
         unix_seconds: u64,
+        /// The store's `Date`, by which an expiring snapshot must also have reached its retention.
+        #[serde(default)]
+        store_unix_seconds: Option<u64>,
         is_expiry_enabled: bool,
     },
     RetireSnapshots(Vec<SnapshotId>),
@@ -198,12 +201,18 @@ impl Edit {
             Edit::CreateForkSource => {
                 return create_fork_source(runtime, manifest, max_count).map(Some);
             }
-            &Edit::RunSchedule { cluster_schedule, unix_seconds, is_expiry_enabled } => {
+            &Edit::RunSchedule {
+                cluster_schedule,
+                unix_seconds,
+                store_unix_seconds,
+                is_expiry_enabled,
+            } => {
                 return run_schedule(
                     runtime,
                     manifest,
                     cluster_schedule,
                     unix_seconds,
+                    store_unix_seconds,
                     is_expiry_enabled,
                     max_count * BACKGROUND_LIMIT_FACTOR,
                 );
@@ -397,6 +406,7 @@ fn run_schedule(
     manifest: &mut Manifest,
     cluster_schedule: Schedule,
     unix_seconds: u64,
+    store_unix_seconds: Option<u64>,
     is_expiry_enabled: bool,
     max_count: usize,
 ) -> Result<EditOutcome, CatalogError> {
@@ -419,7 +429,7 @@ fn run_schedule(
     if is_expiry_enabled
         && let Some(state) = ScheduleState::new(manifest, cluster_schedule, unix_seconds)
     {
-        let expired = state.list_expired_snapshots();
+        let expired = state.list_expired_snapshots(store_unix_seconds);
         retire_snapshots(manifest, |snapshot| expired.contains(&snapshot.id));
         // An error would discard the expiry, which the creation may need. The next run reports it.
         if !expired.is_empty() {

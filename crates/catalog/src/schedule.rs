@@ -1,8 +1,8 @@
 //! When scheduled snapshots are due, and when they expire.
 //!
 //! Time is divided into periods of one interval, and a volume gets one snapshot in each. A snapshot
-//! expires only if it is old by the wall clock *and* newer ones cover a full history of periods, so
-//! no reading of the clock removes more snapshots than it adds.
+//! expires only if it is old by both the wall clock and the store's clock, and newer ones cover a
+//! full history of periods. So even two wrong clocks remove no more snapshots than they add.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -84,7 +84,8 @@ impl<'a> ScheduleState<'a> {
         last_unix_seconds < earlier.unix_seconds && earlier.is_snapshot_due()
     }
 
-    pub fn list_expired_snapshots(&self) -> Vec<SnapshotId> {
+    /// `store_unix_seconds` is the store's `Date`, or `None` if its responses have none.
+    pub fn list_expired_snapshots(&self, store_unix_seconds: Option<u64>) -> Vec<SnapshotId> {
         let retained_count = get_retained_count(self.schedule);
         let mut counts_by_period = BTreeMap::<u64, usize>::new();
         for snapshot in self.iterate_scheduled() {
@@ -92,6 +93,8 @@ impl<'a> ScheduleState<'a> {
                 .entry(self.get_period(snapshot.created_at_unix_seconds))
                 .or_default() += 1;
         }
+        let store_state =
+            Self { unix_seconds: store_unix_seconds.unwrap_or(self.unix_seconds), ..*self };
         let mut visited_periods = BTreeSet::new();
         (self.iterate_scheduled().rev().zip(self.iterate_confirmed_ages()))
             .filter(|(snapshot, age_seconds)| {
@@ -106,6 +109,7 @@ impl<'a> ScheduleState<'a> {
             .filter(|old| self.get_age_in_periods(old.created_at_unix_seconds) >= retained_count)
             // The snapshots of an earlier, shorter interval may be from the very end of a period.
             .filter(|old| self.has_reached_retention(old))
+            .filter(|old| store_state.has_reached_retention(old))
             .map(|snapshot| snapshot.id)
             .collect()
     }

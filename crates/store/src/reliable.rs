@@ -239,6 +239,11 @@ impl Store {
         last_time.is_some_and(|time| self.0.runtime.now() - time < duration)
     }
 
+    /// Returns the latest `Date` of the responses from the shard of `key`, in Unix seconds.
+    pub fn get_response_date(&self, key: &str) -> Option<u64> {
+        self.0.backend.get_response_date(key)
+    }
+
     /// Returns the outage of a shard, if there is one.
     pub fn get_outage(&self) -> Option<Outage> {
         self.0.health.get_outage(self.0.runtime.now())

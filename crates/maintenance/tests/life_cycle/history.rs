@@ -97,6 +97,7 @@ fn simulate_history(scenario: Scenario) -> Vec<DayResult> {
             let edit = Edit::RunSchedule {
                 cluster_schedule: DEFAULT_SCHEDULE,
                 unix_seconds,
+                store_unix_seconds: None,
                 is_expiry_enabled: true,
             };
             let snapshot =

@@ -35,6 +35,7 @@ fn run_schedule_test(test: impl FnOnce(&mut dyn FnMut(i64) -> Vec<String>)) {
             let edit = Edit::RunSchedule {
                 cluster_schedule: DEFAULT_SCHEDULE,
                 unix_seconds,
+                store_unix_seconds: None,
                 is_expiry_enabled: true,
             };
             edit.apply(&host.runtime, &mut manifest).unwrap();
@@ -94,6 +95,7 @@ fn full_list_of_snapshots_stops_neither_the_schedule_nor_its_expiry() {
                     retention_seconds: retained_days * DAY,
                 },
                 unix_seconds: manifest.created_at_unix_seconds + day * DAY,
+                store_unix_seconds: None,
                 is_expiry_enabled: true,
             };
             let created = edit.apply(&host.runtime, manifest).unwrap();
@@ -133,8 +135,12 @@ fn longer_interval_expires_each_snapshot_only_after_its_retention() {
                 manifest.schedule = is_volume_schedule.then_some(schedule);
                 let cluster_schedule = if is_volume_schedule { DEFAULT_SCHEDULE } else { schedule };
                 let unix_seconds = manifest.created_at_unix_seconds + hour * HOUR;
-                let edit =
-                    Edit::RunSchedule { cluster_schedule, unix_seconds, is_expiry_enabled: true };
+                let edit = Edit::RunSchedule {
+                    cluster_schedule,
+                    unix_seconds,
+                    store_unix_seconds: None,
+                    is_expiry_enabled: true,
+                };
                 edit.apply(&host.runtime, &mut manifest).unwrap();
                 for expired in manifest.snapshots.extract_if(.., |snapshot| snapshot.is_retired) {
                     let age = unix_seconds - expired.created_at_unix_seconds;
@@ -158,8 +164,12 @@ fn wrong_date_after_a_longer_interval_expires_at_most_one_snapshot() {
             let runs = (1..=100).map(|hour| (HOUR, start + hour * HOUR));
             for (interval_seconds, unix_seconds) in runs.chain([(long_interval, wrong_date); 5]) {
                 let cluster_schedule = Schedule { interval_seconds, retention_seconds: 7 * DAY };
-                let edit =
-                    Edit::RunSchedule { cluster_schedule, unix_seconds, is_expiry_enabled: true };
+                let edit = Edit::RunSchedule {
+                    cluster_schedule,
+                    unix_seconds,
+                    store_unix_seconds: None,
+                    is_expiry_enabled: true,
+                };
                 edit.apply(&host.runtime, &mut manifest).unwrap();
             }
             let count = manifest.iterate_visible_snapshots().count();
@@ -181,8 +191,12 @@ fn wrong_date_that_crosses_a_period_boundary_expires_no_history() {
             let wrong_date = start.saturating_add_signed(wrong_day * DAY as i64);
             let mut run_schedule = |interval_seconds, unix_seconds| {
                 let cluster_schedule = Schedule { interval_seconds, retention_seconds };
-                let edit =
-                    Edit::RunSchedule { cluster_schedule, unix_seconds, is_expiry_enabled: true };
+                let edit = Edit::RunSchedule {
+                    cluster_schedule,
+                    unix_seconds,
+                    store_unix_seconds: None,
+                    is_expiry_enabled: true,
+                };
                 edit.apply(&host.runtime, &mut manifest).unwrap();
                 manifest.iterate_visible_snapshots().count()
             };

@@ -10,6 +10,7 @@ use snapdisk_catalog::schedule::ScheduleState;
 use snapdisk_catalog::{Edit, Router};
 use snapdisk_cluster::{Cluster, Node, SettingsManager, VolumeTasks};
 use snapdisk_format::VolumeId;
+use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_records::Versioned;
 use snapdisk_runtime::Instant;
@@ -124,11 +125,13 @@ impl SnapshotScheduler {
         let (cluster_schedule, unix_seconds) =
             (self.settings.get_cluster_schedule(), unix_time.as_secs());
         let state = ScheduleState::new(manifest, cluster_schedule, unix_seconds)?;
+        let store_unix_seconds = self.node.store.get_response_date(&get_manifest_key(manifest.id));
         let has_work = state.is_snapshot_due()
-            || (is_expiry_enabled && !state.list_expired_snapshots().is_empty());
+            || (is_expiry_enabled && !state.list_expired_snapshots(store_unix_seconds).is_empty());
         (has_work && manifest.state == VolumeState::Ready).then_some(Edit::RunSchedule {
             cluster_schedule,
             unix_seconds,
+            store_unix_seconds,
             is_expiry_enabled,
         })
     }

@@ -46,6 +46,8 @@ pub struct Cluster {
     pub store: Store,
     configure: fn(&mut ServerConfig),
     is_clock_trusted: bool,
+    /// Applies to the servers that start from now on.
+    pub wall_clock_error_seconds: i64,
     /// Of the servers that have a failure domain, by index. They survive restarts.
     replica_files: Mutex<BTreeMap<usize, Arc<SimulatedDurableFile>>>,
 }
@@ -147,6 +149,7 @@ fn run_seed_with_timeout(
             shards,
             configure,
             is_clock_trusted,
+            wall_clock_error_seconds: 0,
             replica_files: Mutex::default(),
         };
         cluster.nodes = join_all((0..server_count).map(|index| cluster.start_node(index))).await;
@@ -216,6 +219,7 @@ impl Cluster {
     pub async fn try_start_node(&self, index: usize) -> Result<Node, String> {
         let name = format!("server-{index}");
         let process = self.simulation.start_process(&name, 0);
+        process.set_wall_clock_error(self.wall_clock_error_seconds);
         let fault_config = FaultConfig::with_latency(STORE_LATENCY);
         let faults =
             Arc::new(FaultyStore::new(self.runtime.clone(), self.objects.clone(), fault_config));

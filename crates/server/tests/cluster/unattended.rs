@@ -50,6 +50,33 @@ async fn abandon_attachment(cluster: &mut Cluster) {
 }
 
 #[test]
+fn start_with_a_wrong_wall_clock_expires_no_snapshot_early() {
+    const RETENTION_SECONDS: u64 = 300;
+    let configure = |config: &mut ServerConfig| {
+        enable_frequent_snapshots(config);
+        config.maintenance.schedule.retention_seconds = RETENTION_SECONDS;
+    };
+    run_configured_cluster(1, configure, async |cluster| {
+        cluster.create_volume("v0").await;
+        cluster.sleep(360.0).await;
+        let earlier = cluster.read_manifest("v0").await;
+        for error_seconds in [86_400, -86_400, 2 * 86_400] {
+            cluster.kill_node(0);
+            cluster.wall_clock_error_seconds = error_seconds;
+            cluster.nodes[0] = cluster.start_node(0).await;
+            cluster.sleep(40.0).await;
+            let later = cluster.read_manifest("v0").await;
+            for snapshot in earlier.iterate_visible_snapshots() {
+                let age_seconds =
+                    cluster.runtime.get_unix_time().as_secs() - snapshot.created_at_unix_seconds;
+                let is_kept = later.iterate_visible_snapshots().any(|it| it.id == snapshot.id);
+                assert!(is_kept || age_seconds >= RETENTION_SECONDS, "expired at {age_seconds} s");
+            }
+        }
+    });
+}
+
+#[test]
 fn idle_volumes_get_scheduled_snapshots_while_a_closed_log_is_retained() {
     run_configured_cluster(3, enable_frequent_snapshots, async |cluster| {
         restart_with_retained_log(cluster, 0, "unreadable").await;
