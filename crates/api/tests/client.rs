@@ -79,8 +79,12 @@ async fn job_without_a_report_starts_again() {
 /// Release 0.1.0 refuses a request with an unknown field, even if its value is null.
 #[test]
 fn requests_without_a_class_have_the_released_encoding() {
-    let create =
-        snapdisk_api::CreateVolumeRequest { name: "a".into(), size_bytes: 512, durability: None };
+    let create = snapdisk_api::CreateVolumeRequest {
+        name: "a".into(),
+        size_bytes: 512,
+        sector_size_bytes: None,
+        durability: None,
+    };
     assert_eq!(serde_json::json!(create), serde_json::json!({ "name": "a", "size_bytes": 512 }));
     let fork =
         snapdisk_api::ForkVolumeRequest { name: "a".into(), snapshot: None, durability: None };

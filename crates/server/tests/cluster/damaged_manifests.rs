@@ -236,6 +236,7 @@ fn volume_with_a_damaged_name_record_keeps_its_name_and_can_be_deleted() {
             let request = CreateVolumeRequest {
                 name: "a".into(),
                 size_bytes: VOLUME_BYTES,
+                sector_size_bytes: None,
                 durability: None,
             };
             let create =
@@ -573,7 +574,12 @@ fn duplicates_have_no_effect_after_the_loss_of_their_record() {
             };
             let create = async |server: Server| {
                 let (name, size_bytes) = ("a".into(), VOLUME_BYTES);
-                let request = CreateVolumeRequest { name, size_bytes, durability: None };
+                let request = CreateVolumeRequest {
+                    name,
+                    size_bytes,
+                    sector_size_bytes: None,
+                    durability: None,
+                };
                 server.volumes.create_volume(RequestId(4), request).await
             };
             assert_eq!(delete(1).await, Err(ErrorCode::NotFound));

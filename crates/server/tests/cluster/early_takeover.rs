@@ -212,7 +212,12 @@ fn replicated_log_that_is_created_after_the_takeover_is_reclaimed() {
     };
     run_configured_cluster(3, configure, async |cluster| {
         let durability = Some(DurabilityClass::Replicated);
-        let request = CreateVolumeRequest { name: "v0".into(), size_bytes: 1 << 20, durability };
+        let request = CreateVolumeRequest {
+            name: "v0".into(),
+            size_bytes: 1 << 20,
+            sector_size_bytes: None,
+            durability,
+        };
         let create =
             async |server: Server| server.volumes.create_volume(RequestId(1), request).await;
         cluster.nodes[1].call(create).await.unwrap();

@@ -442,6 +442,7 @@ async fn attach_new_volume(
     let request = CreateVolumeRequest {
         name: name.clone(),
         size_bytes: VOLUME_BYTES,
+        sector_size_bytes: None,
         durability: Some(durability),
     };
     let id = RequestId(runtime.random_u64());

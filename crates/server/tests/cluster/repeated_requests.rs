@@ -136,6 +136,7 @@ fn refused_creation_and_fork_stay_refused() {
             let request = CreateVolumeRequest {
                 name: "v0".to_owned(),
                 size_bytes: VOLUME_BYTES,
+                sector_size_bytes: None,
                 durability: None,
             };
             server.volumes.create_volume(REQUEST_ID, request).await.map(drop)
@@ -224,7 +225,12 @@ fn repeated_requests_describe_their_own_volume_after_the_reuse_of_its_name() {
         let node = &cluster.nodes[0];
         let send_requests = async |server: Server| {
             let (volumes, size_bytes) = (&server.volumes, 2 * VOLUME_BYTES);
-            let request = CreateVolumeRequest { name: "v0".into(), size_bytes, durability: None };
+            let request = CreateVolumeRequest {
+                name: "v0".into(),
+                size_bytes,
+                sector_size_bytes: None,
+                durability: None,
+            };
             let created = volumes.create_volume(RequestId(1), request).await?;
             let request = ResizeVolumeRequest { size_bytes };
             let resized = volumes.resize_volume(RequestId(2), "v0", request).await?;

@@ -34,7 +34,12 @@ fn use_small_buffer(config: &mut ServerConfig) {
 /// Connects to a new volume on server 0, and waits for that server's set.
 async fn connect_volume(cluster: &Cluster) -> Client {
     let durability = Some(DurabilityClass::Replicated);
-    let request = CreateVolumeRequest { name: VOLUME.into(), size_bytes: VOLUME_BYTES, durability };
+    let request = CreateVolumeRequest {
+        name: VOLUME.into(),
+        size_bytes: VOLUME_BYTES,
+        sector_size_bytes: None,
+        durability,
+    };
     let id = RequestId(cluster.runtime.random_u64());
     let create = async move |server: Server| server.volumes.create_volume(id, request).await;
     cluster.nodes[0].call(create).await.unwrap();

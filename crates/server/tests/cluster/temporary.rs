@@ -40,6 +40,7 @@ fn abandoned_imports_and_export_snapshots_expire_unattended() {
             let request = CreateVolumeRequest {
                 name: name.into(),
                 size_bytes: VOLUME_BYTES,
+                sector_size_bytes: None,
                 durability: None,
             };
             let call = async move |server: Server| {

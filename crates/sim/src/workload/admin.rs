@@ -188,7 +188,12 @@ impl Workload {
         let size_bytes = block_count * BLOCK_BYTES + self.random.pick_item(&[0, 0, 512]);
         let durability = Some(self.draw_durability());
         let outcome = self.call_idempotent_api(|server| {
-            let request = CreateVolumeRequest { name: name.clone(), size_bytes, durability };
+            let request = CreateVolumeRequest {
+                name: name.clone(),
+                size_bytes,
+                sector_size_bytes: None,
+                durability,
+            };
             async move { server.volumes.create_volume(id, request).await }
         });
         let result = outcome.await.result;

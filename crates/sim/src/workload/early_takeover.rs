@@ -85,6 +85,7 @@ impl Workload {
         let request = CreateVolumeRequest {
             name: name.clone(),
             size_bytes: VOLUME_BYTES.into(),
+            sector_size_bytes: None,
             durability: Some(self.draw_durability()),
         };
         let creation = self.cluster.call_api(|server| {

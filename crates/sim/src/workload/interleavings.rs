@@ -224,7 +224,12 @@ impl Workload {
     async fn create_named_volume(&self, name: &str, size_bytes: u64) -> Option<String> {
         let id = self.allocate_request_id();
         let creation = self.cluster.call_api(|server| {
-            let request = CreateVolumeRequest { name: name.into(), size_bytes, durability: None };
+            let request = CreateVolumeRequest {
+                name: name.into(),
+                size_bytes,
+                sector_size_bytes: None,
+                durability: None,
+            };
             async move { server.volumes.create_volume(id, request).await }
         });
         Some(creation.await.result.ok()?.name)

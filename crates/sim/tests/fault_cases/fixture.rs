@@ -58,6 +58,7 @@ pub fn run_scenario(config: &ClusterConfig, scenario: impl AsyncFn(&Fixture)) {
                 let request = CreateVolumeRequest {
                     name: VOLUME.into(),
                     size_bytes: VOLUME_BYTES.into(),
+                    sector_size_bytes: None,
                     durability: None,
                 };
                 server.volumes.create_volume(RequestId(0), request).await

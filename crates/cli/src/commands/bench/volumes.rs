@@ -122,7 +122,12 @@ impl Volumes {
                 false => {
                     let &Options { size: size_bytes, durability, .. } = options;
                     client
-                        .create_volume(&CreateVolumeRequest { name, size_bytes, durability })
+                        .create_volume(&CreateVolumeRequest {
+                            name,
+                            size_bytes,
+                            sector_size_bytes: None,
+                            durability,
+                        })
                         .await
                 }
             }

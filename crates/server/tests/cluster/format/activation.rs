@@ -77,8 +77,12 @@ async fn add_old_member(cluster: &Cluster) -> OldServer {
 
 /// The harness's own store would write the newest version.
 async fn create_volume(cluster: &Cluster, name: &str) {
-    let request =
-        CreateVolumeRequest { name: name.to_owned(), size_bytes: 1 << 20, durability: None };
+    let request = CreateVolumeRequest {
+        name: name.to_owned(),
+        size_bytes: 1 << 20,
+        sector_size_bytes: None,
+        durability: None,
+    };
     let id = RequestId(cluster.runtime.random_u64());
     let create = async move |server: Server| server.volumes.create_volume(id, request).await;
     cluster.nodes[0].call(create).await.unwrap();
@@ -360,7 +364,12 @@ fn replicated_class_is_refused_while_an_old_server_runs() {
         create_volume(cluster, "work").await;
         let calls = async |server: Server| {
             let durability = Some(DurabilityClass::Replicated);
-            let create = CreateVolumeRequest { name: "a".into(), size_bytes: 512, durability };
+            let create = CreateVolumeRequest {
+                name: "a".into(),
+                size_bytes: 512,
+                sector_size_bytes: None,
+                durability,
+            };
             let fork = ForkVolumeRequest { name: "b".into(), snapshot: None, durability };
             let update = UpdateVolumeRequest { durability, ..Default::default() };
             [

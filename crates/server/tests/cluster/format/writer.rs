@@ -83,6 +83,7 @@ async fn write_base_volume(cluster: &Cluster) {
     let request = CreateVolumeRequest {
         name: "base".into(),
         size_bytes: VOLUME_SIZE_BYTES.into(),
+        sector_size_bytes: None,
         durability: None,
     };
     call_server(cluster, async |server, id| server.volumes.create_volume(id, request).await).await;

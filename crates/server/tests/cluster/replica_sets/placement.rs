@@ -27,7 +27,12 @@ fn enable_rebalancing(config: &mut ServerConfig) {
 async fn create_volumes(cluster: &Cluster) -> Vec<String> {
     let create_volume = async |number| {
         let (name, durability) = (format!("v{number}"), Some(DurabilityClass::Replicated));
-        let request = CreateVolumeRequest { name, size_bytes: VOLUME_BYTES, durability };
+        let request = CreateVolumeRequest {
+            name,
+            size_bytes: VOLUME_BYTES,
+            sector_size_bytes: None,
+            durability,
+        };
         let id = RequestId(cluster.runtime.random_u64());
         let create = async move |server: Server| server.volumes.create_volume(id, request).await;
         cluster.nodes[0].call(create).await.unwrap().name

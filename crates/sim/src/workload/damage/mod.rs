@@ -105,7 +105,12 @@ impl Round<'_> {
             (self.workload.allocate_request_id(), BLOCK_COUNT as u64 * BLOCK_BYTES);
         let durability = Some(self.workload.draw_durability());
         let outcome = cluster.call_api(|server| {
-            let request = CreateVolumeRequest { name: name.clone(), size_bytes, durability };
+            let request = CreateVolumeRequest {
+                name: name.clone(),
+                size_bytes,
+                sector_size_bytes: None,
+                durability,
+            };
             async move { server.volumes.create_volume(id, request).await }
         });
         let info = outcome.await.result.unwrap_or_else(|error| panic!("create {name}: {error:?}"));

@@ -74,6 +74,7 @@ impl Workload {
             let request = CreateVolumeRequest {
                 name: name.clone(),
                 size_bytes: VOLUME_BYTES.into(),
+                sector_size_bytes: None,
                 durability: Some(DurabilityClass::Replicated),
             };
             async move { server.volumes.create_volume(id, request).await }

@@ -40,6 +40,7 @@ pub async fn measure_forks(
     let request = CreateVolumeRequest {
         name: format!("{prefix}-0"),
         size_bytes,
+        sector_size_bytes: None,
         durability: options.durability,
     };
     let mut volume = match options.existing {

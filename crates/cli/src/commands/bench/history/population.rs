@@ -152,6 +152,7 @@ impl Population {
                 let request = CreateVolumeRequest {
                     name: name.clone(),
                     size_bytes: self.size_bytes,
+                    sector_size_bytes: None,
                     durability: self.durability,
                 };
                 cluster.client.create_volume(&request).await?
