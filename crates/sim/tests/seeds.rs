@@ -8,9 +8,8 @@ use snapdisk_sim::runner::batch::{Batch, BatchReport, get_core_count};
 use snapdisk_sim::runner::mutation::Mutations;
 
 const SIMULATOR_PATH: &str = env!("CARGO_BIN_EXE_snapdisk-sim");
-const SEEDS_PER_CORE: usize = 100;
-/// Enough to reach each of the required counters many times.
-const MIN_SEED_COUNT: usize = 400;
+/// The same on every machine, so that the result does not depend on the number of cores.
+const SEED_COUNT: u64 = 1000;
 
 /// Returns the first word of each line that is not a comment.
 fn parse_list(text: &str) -> impl Iterator<Item = &str> {
@@ -34,7 +33,7 @@ fn run_seeds(seeds: impl Iterator<Item = u64> + Send) -> BatchReport {
 
 #[test]
 fn seeds_pass_and_reach_the_rare_branches() {
-    let report = run_seeds(0..(get_core_count() * SEEDS_PER_CORE).max(MIN_SEED_COUNT) as u64);
+    let report = run_seeds(0..SEED_COUNT);
     let required_counters = parse_list(include_str!("required-counters.txt"));
     let unreached: Vec<_> =
         required_counters.filter(|name| !report.counters.contains_key(*name)).collect();
