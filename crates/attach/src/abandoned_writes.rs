@@ -1,20 +1,13 @@
-//! Keeps a write that a client has abandoned from replacing its later writes on other connections.
+//! Observes the sockets of a gateway's clients for a [`SocketOrder`], and performs its waits.
 //!
-//! The sockets are local, so they hold everything that their clients have sent. Sampling their
-//! lengths gives each request an interval in which it arrived, however late it is read. A write is
-//! *overtaken* if another connection submits one that may have arrived [`RESEND_DELAY`] later, and
-//! is refused if the two overlap. Both were then in flight at once, so a client that waits for a
-//! reply before it rewrites a range is not refused. To protect other clients too, a write waits
-//! instead of overtaking. That wait only avoids refusals, so it has a timeout.
-//!
-//! Writes that arrive while the gateway is paused are in one sample, and have no known order. After a
-//! long pause, the first to be submitted thus overtakes the others. A reload keeps sampling.
+//! The sockets are local, so they contain everything that their clients have sent. Their lengths are
+//! sampled every [`SAMPLE_INTERVAL`], also during a reload.
 //!
 //! A stalled proxy hides a write's age, but delivers the client's close right after the write. So
 //! after a silence, a write that would replace another connection's data first waits for a close.
 //! Meanwhile the input is read ahead, since a proxy cannot close before it has sent its backlog.
 
-mod arrivals;
+mod input_counter;
 mod read_ahead;
 
 use std::collections::BTreeMap;
@@ -25,17 +18,17 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rangemap::{RangeMap, RangeSet};
 use serde::{Deserialize, Serialize};
 use snapdisk_nbd::Request;
 use snapdisk_runtime::{Connection, Instant, PeerCloseProbe, ReadHalf, Runtime, UnreadBytesProbe};
+use snapdisk_write_order::{
+    ConnectionId, ConnectionStatus, SavedSocketState, SocketOrder, WriteOrder, WriteRefusal,
+};
 
-use self::arrivals::{Arrival, ArrivalTracker, InheritedArrivals};
+use self::input_counter::InputCounter;
 pub use self::read_ahead::SpillFileFactory;
 use self::read_ahead::{ChunkStorage, ReadAhead};
 
-/// A client is assumed to wait at least this long before it gives up on a write without closing.
-const RESEND_DELAY: Duration = Duration::from_secs(2);
 /// A sample costs one system call for each connection.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// The time by which a proxy may deliver a close after the writes that precede it.
@@ -44,14 +37,6 @@ const CLOSE_DELAY: Duration = Duration::from_millis(100);
 const MIN_BACKLOG_GROWTH_BYTES: u64 = 32 << 10;
 /// A connection that needs more waits is closed.
 const MAX_CLOSE_WAIT_COUNT: u32 = 600;
-const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// How long a backlog that does not wait for the device may delay other connections.
-const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// Beyond these counts, a connection's ranges are replaced by [`WHOLE_DEVICE`].
-const MAX_OVERTAKING_RANGE_COUNT: usize = 1 << 16;
-const MAX_REWRITTEN_RANGE_COUNT: usize = 1 << 10;
-const WHOLE_DEVICE: Range<u64> = 0..u64::MAX;
 
 /// The state that the connections of one device share.
 pub(crate) struct AbandonedWriteFilter {
@@ -62,53 +47,31 @@ pub(crate) struct AbandonedWriteFilter {
 
 #[derive(Default)]
 struct FilterState {
-    connections: BTreeMap<u64, ConnectionState>,
-    next_id: u64,
+    order: SocketOrder,
+    connections: BTreeMap<ConnectionId, Arc<ConnectionState>>,
     sampled_at: Instant,
 }
 
 struct ConnectionState {
-    arrivals: ArrivalTracker,
-    opened_at: Instant,
-    has_written: bool,
-    is_blocked: Arc<AtomicBool>,
-    /// For how long its backlog has delayed other connections while it was not blocked.
-    backlog_delay: Duration,
-    backlog_checked_at: Instant,
-    /// The writes that have overtaken its backlog, with their latest arrival times.
-    overtaking_writes: RangeMap<u64, Instant>,
-    /// The greatest time in `overtaking_writes`.
-    overtaken_at: Option<Instant>,
-    /// Its client had not closed it by this time.
-    active_at: Instant,
-    /// What other connections have written since its client may have closed it behind a proxy. Only a
-    /// wait for that close clears it.
-    rewritten_ranges: RangeSet<u64>,
-    /// What other connections have written since it was last seen to be open.
-    recent_ranges: Vec<Range<u64>>,
+    input: InputCounter,
+    /// Its next write waits for the device or for another backlog, not for its client.
+    is_blocked: AtomicBool,
 }
 
-/// The part of a [`WriteGuard`] that the next program needs after a reload. Times are those of
-/// [`Runtime::now`], which continues across `exec`.
+/// The part of a [`WriteGuard`] that the next program needs after a reload.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct InheritedGuard {
     last_write_number: u64,
-    recent_ranges: Vec<Range<u64>>,
-    arrivals: InheritedArrivals,
-    opened_at: Duration,
-    active_at: Duration,
-    has_written: bool,
-    overtaking_writes: Vec<(Range<u64>, Duration)>,
-    rewritten_ranges: Vec<Range<u64>>,
+    #[serde(flatten)]
+    socket: SavedSocketState,
 }
 
 /// One connection's membership in an [`AbandonedWriteFilter`].
 pub(crate) struct WriteGuard {
     filter: Arc<AbandonedWriteFilter>,
-    id: u64,
+    id: ConnectionId,
+    connection: Arc<ConnectionState>,
     read_ahead: ReadAhead,
-    /// Its next write waits for the device or for another backlog, not for its client.
-    is_blocked: Arc<AtomicBool>,
     /// The device's last write when this connection last wrote as a current one, or was accepted.
     pub last_write_number: AtomicU64,
 }
@@ -139,18 +102,8 @@ impl AbandonedWriteFilter {
         count_unread_bytes: UnreadBytesProbe,
         last_write_number: u64,
     ) -> WriteGuard {
-        let now = self.runtime.now();
-        let initial = InheritedGuard {
-            last_write_number,
-            recent_ranges: Vec::new(),
-            arrivals: InheritedArrivals::new(now),
-            opened_at: now.0,
-            active_at: now.0,
-            has_written: false,
-            overtaking_writes: Vec::new(),
-            rewritten_ranges: Vec::new(),
-        };
-        self.restore_guard(count_unread_bytes, initial)
+        let socket = SavedSocketState::new(self.runtime.now());
+        self.restore_guard(count_unread_bytes, InheritedGuard { last_write_number, socket })
     }
 
     pub fn restore_guard(
@@ -158,41 +111,22 @@ impl AbandonedWriteFilter {
         count_unread_bytes: UnreadBytesProbe,
         inherited: InheritedGuard,
     ) -> WriteGuard {
-        let is_blocked = Arc::default();
-        let overtaking_writes =
-            inherited.overtaking_writes.iter().map(|(range, time)| (range.clone(), Instant(*time)));
-        let connection = ConnectionState {
-            arrivals: ArrivalTracker::new(count_unread_bytes, inherited.arrivals),
-            opened_at: Instant(inherited.opened_at),
-            has_written: inherited.has_written,
-            is_blocked: Arc::clone(&is_blocked),
-            backlog_delay: Duration::ZERO,
-            backlog_checked_at: Instant(inherited.active_at),
-            overtaking_writes: overtaking_writes.clone().collect(),
-            overtaken_at: overtaking_writes.map(|(_, time)| time).max(),
-            active_at: Instant(inherited.active_at),
-            rewritten_ranges: inherited.rewritten_ranges.into_iter().collect(),
-            recent_ranges: inherited.recent_ranges,
-        };
+        let input = InputCounter::new(count_unread_bytes);
+        let connection = Arc::new(ConnectionState { input, is_blocked: AtomicBool::new(false) });
         let mut state = self.state.lock();
-        let id = state.next_id;
-        state.next_id += 1;
-        state.connections.insert(id, connection);
+        let id = state.order.add_socket(inherited.socket);
+        state.connections.insert(id, connection.clone());
         WriteGuard {
             filter: self.clone(),
             id,
+            connection,
             read_ahead: ReadAhead::default(),
-            is_blocked,
             last_write_number: inherited.last_write_number.into(),
         }
     }
 }
 
 impl FilterState {
-    fn get_connection(&mut self, id: u64) -> &mut ConnectionState {
-        self.connections.get_mut(&id).expect("a connection is removed only with its guard")
-    }
-
     /// Returns a current time, which is at most [`SAMPLE_INTERVAL`] after the last sample.
     fn sample_sockets(&mut self, runtime: &Runtime) -> Instant {
         // A pause within a sample needs another one, or later requests would seem to precede it.
@@ -202,69 +136,25 @@ impl FilterState {
                 return now;
             }
             let connections = self.connections.values();
-            let offsets: Vec<_> = connections.map(|it| it.arrivals.count_arrived_bytes()).collect();
+            let offsets: Vec<_> = connections.map(|it| it.input.count_arrived_bytes()).collect();
             let period = now..runtime.now();
-            for (connection, offset) in self.connections.values_mut().zip(offsets) {
-                connection.arrivals.add_sample(offset, period.clone());
+            for (&id, offset) in self.connections.keys().zip(offsets) {
+                self.order.get_socket(id).add_sample(offset, period.clone());
             }
             self.sampled_at = now;
         }
     }
 
-    /// Reports whether the current write of connection `id` should wait for an older backlog.
-    fn should_delay_write(&mut self, id: u64, runtime: &Runtime) -> bool {
-        let arrival = self.get_connection(id).arrivals.get_current_arrival();
-        let mut should_delay = false;
-        for other in self.connections.values_mut().filter(|other| other.has_written) {
-            // The strict order keeps two connections from waiting for each other.
-            let is_older = |it: Arrival| it.latest < arrival.latest && may_be_resent(it, arrival);
-            if other.arrivals.get_oldest_arrival().is_some_and(is_older) {
-                let now = runtime.now();
-                let elapsed = now - std::mem::replace(&mut other.backlog_checked_at, now);
-                if !other.is_blocked.load(Ordering::Relaxed) {
-                    // A pause of this process does not count.
-                    other.backlog_delay += elapsed.min(BACKLOG_POLL_INTERVAL);
-                }
-                should_delay |= other.backlog_delay < BACKLOG_TIMEOUT;
-            }
-        }
-        should_delay
-    }
-}
-
-/// Reports whether a client can have given up on the request of `older` before it sent `newer`.
-fn may_be_resent(older: Arrival, newer: Arrival) -> bool {
-    older.earliest + RESEND_DELAY <= newer.latest
-}
-
-impl ConnectionState {
-    fn record_other_write(&mut self, range: &Range<u64>, arrival: Arrival, opened_at: Instant) {
-        if self.recent_ranges.len() < MAX_OVERTAKING_RANGE_COUNT {
-            self.recent_ranges.push(range.clone());
-        } else {
-            self.recent_ranges[0] = WHOLE_DEVICE;
-        }
-        if self.arrivals.get_oldest_arrival().is_some_and(|oldest| may_be_resent(oldest, arrival)) {
-            let is_full = self.overtaking_writes.len() >= MAX_OVERTAKING_RANGE_COUNT;
-            let range = if is_full { WHOLE_DEVICE } else { range.clone() };
-            let replaced = self.overtaking_writes.overlapping(&range);
-            let time = replaced.fold(arrival.latest, |latest, (_, time)| latest.max(*time));
-            self.overtaking_writes.insert(range, time);
-            self.overtaken_at = self.overtaken_at.max(Some(time));
-        }
-        // A client that reconnects need not wait for `RESEND_DELAY`.
-        if self.active_at + RESEND_DELAY <= arrival.latest || self.active_at < opened_at {
-            let is_full = self.rewritten_ranges.len() >= MAX_REWRITTEN_RANGE_COUNT;
-            self.rewritten_ranges.insert(if is_full { WHOLE_DEVICE } else { range.clone() });
-        }
+    fn should_delay_write(&mut self, id: ConnectionId, runtime: &Runtime) -> bool {
+        let is_blocked = |id| self.connections[&id].is_blocked.load(Ordering::Relaxed);
+        self.connections.len() > 1 && self.order.should_delay_write(id, runtime.now(), is_blocked)
     }
 }
 
 impl WriteGuard {
     /// All input of the socket must be read through the result.
     pub fn monitor_connection(&self, connection: Connection) -> Connection {
-        let mut state = self.filter.state.lock();
-        let reader = state.get_connection(self.id).arrivals.wrap_reader(connection.reader);
+        let reader = self.connection.input.wrap_reader(connection.reader);
         Connection { reader: self.read_ahead.wrap_reader(reader), ..connection }
     }
 
@@ -273,7 +163,10 @@ impl WriteGuard {
         let mut state = self.filter.state.lock();
         // Otherwise a slow handshake would count as a pause.
         state.sample_sockets(&self.filter.runtime);
-        state.get_connection(self.id).arrivals.skip_read_bytes();
+        state
+            .order
+            .get_socket(self.id)
+            .start_transmission(self.connection.input.count_read_bytes());
     }
 
     /// Keeps the arrival times exact while no connection reads a request.
@@ -284,9 +177,9 @@ impl WriteGuard {
     /// Forgets the writes of other connections that precede this connection's close.
     pub fn clear_recent_ranges_if_open(&self, is_peer_closed: &PeerCloseProbe) {
         let mut state = self.filter.state.lock();
-        let ranges = &mut state.get_connection(self.id).recent_ranges;
-        if !ranges.is_empty() && !is_peer_closed() {
-            *ranges = Vec::new();
+        let socket = state.order.get_socket(self.id);
+        if socket.has_recent_writes() && !is_peer_closed() {
+            socket.record_open();
         }
     }
 
@@ -294,22 +187,17 @@ impl WriteGuard {
     pub fn begin_request(&self, request: &Request) {
         let mut state = self.filter.state.lock();
         let now = state.sample_sockets(&self.filter.runtime);
-        let connection = state.get_connection(self.id);
-        let arrival = connection.arrivals.begin_request(request, now);
-        let resend_time = arrival.earliest + RESEND_DELAY;
-        connection.has_written |= request.command.is_modification();
-        connection.active_at = arrival.latest;
-        if now < resend_time {
-            connection.backlog_delay = Duration::ZERO;
-        }
-        if connection.overtaken_at.take_if(|time| *time < resend_time).is_some() {
-            connection.overtaking_writes.clear();
-        }
+        let length = Request::HEADER_BYTES as u64 + u64::from(request.get_payload_length());
+        state.order.get_socket(self.id).begin_request(
+            length,
+            request.command.is_modification(),
+            now,
+        );
     }
 
     /// Call it once the current request has been submitted or answered.
     pub fn end_request(&self) {
-        self.filter.state.lock().get_connection(self.id).arrivals.end_request();
+        self.filter.state.lock().order.get_socket(self.id).end_request();
     }
 
     /// Waits until the current write overtakes no backlog. It must hold no memory of the device.
@@ -317,15 +205,15 @@ impl WriteGuard {
         let AbandonedWriteFilter { runtime, state, .. } = &*self.filter;
         while state.lock().should_delay_write(self.id, runtime) {
             runtime.mark_coverage("gateway_write_delayed_by_backlog");
-            self.wait_as_writer(runtime.sleep(BACKLOG_POLL_INTERVAL)).await;
+            self.wait_as_writer(runtime.sleep(SocketOrder::BACKLOG_POLL_INTERVAL)).await;
         }
     }
 
     /// Awaits `future`, which must end whatever this connection's client does.
     pub async fn wait_as_writer<T>(&self, future: impl Future<Output = T>) -> T {
-        self.is_blocked.store(true, Ordering::Relaxed);
+        self.connection.is_blocked.store(true, Ordering::Relaxed);
         let output = future.await;
-        self.is_blocked.store(false, Ordering::Relaxed);
+        self.connection.is_blocked.store(false, Ordering::Relaxed);
         output
     }
 
@@ -335,13 +223,8 @@ impl WriteGuard {
         range: &Range<u64>,
         is_peer_closed: &PeerCloseProbe,
     ) -> io::Result<bool> {
-        {
-            let mut state = self.filter.state.lock();
-            let rewritten_ranges = &mut state.get_connection(self.id).rewritten_ranges;
-            if !rewritten_ranges.overlaps(range) {
-                return Ok(false);
-            }
-            rewritten_ranges.clear();
+        if !self.filter.state.lock().order.get_socket(self.id).take_rewritten_ranges(range) {
+            return Ok(false);
         }
         // Other connections wait meanwhile, since overtaking this one could close it.
         self.wait_as_writer(self.wait_for_close(is_peer_closed)).await
@@ -388,50 +271,27 @@ impl WriteGuard {
     }
 
     fn count_backlog_bytes(&self) -> u64 {
-        self.filter.state.lock().get_connection(self.id).arrivals.count_backlog_bytes()
+        let offset = self.filter.state.lock().order.get_socket(self.id).get_next_request_offset();
+        self.connection.input.count_arrived_bytes().saturating_sub(offset)
     }
 
-    /// Records the current write, unless an overlapping one has overtaken it. No other write may be
-    /// submitted between this call and the write's submission. `is_current` means that no write of
+    /// See [`WriteOrder::try_record_write`]. [`ConnectionStatus::Open`] means that no write of
     /// another connection can have followed this connection's close.
-    pub fn try_record_write(&self, range: &Range<u64>, is_current: bool) -> bool {
-        let mut state = self.filter.state.lock();
-        let connection = state.get_connection(self.id);
-        if is_current {
-            connection.recent_ranges.clear();
-        }
-        if connection.recent_ranges.iter().any(|it| it.start < range.end && range.start < it.end) {
-            return false;
-        }
-        let (arrival, opened_at) =
-            (connection.arrivals.get_current_arrival(), connection.opened_at);
-        let resend_time = arrival.earliest + RESEND_DELAY;
-        if connection.overtaking_writes.overlapping(range).any(|(_, time)| *time >= resend_time) {
-            return false;
-        }
-        for (_, other) in state.connections.iter_mut().filter(|(id, _)| **id != self.id) {
-            other.record_other_write(range, arrival, opened_at);
-        }
-        true
+    pub fn try_record_write(
+        &self,
+        range: &Range<u64>,
+        status: ConnectionStatus,
+    ) -> Result<(), WriteRefusal> {
+        let order = &mut self.filter.state.lock().order;
+        let evidence = order.create_evidence(self.id, range.clone(), status);
+        order.try_record_write(&evidence)
     }
 
     /// No connection of the device may submit a write afterwards.
     pub fn export_state(&self) -> InheritedGuard {
-        let mut state = self.filter.state.lock();
-        let connection = state.get_connection(self.id);
         InheritedGuard {
             last_write_number: self.last_write_number.load(Ordering::Relaxed),
-            recent_ranges: connection.recent_ranges.clone(),
-            arrivals: connection.arrivals.export_state(),
-            opened_at: connection.opened_at.0,
-            active_at: connection.active_at.0,
-            has_written: connection.has_written,
-            overtaking_writes: connection
-                .overtaking_writes
-                .iter()
-                .map(|(range, time)| (range.clone(), time.0))
-                .collect(),
-            rewritten_ranges: connection.rewritten_ranges.iter().cloned().collect(),
+            socket: self.filter.state.lock().order.get_socket(self.id).save_state(),
         }
     }
 }
@@ -447,6 +307,8 @@ impl Drop for CloseWaitCoverage<'_> {
 
 impl Drop for WriteGuard {
     fn drop(&mut self) {
-        self.filter.state.lock().connections.remove(&self.id);
+        let mut state = self.filter.state.lock();
+        state.order.remove_socket(self.id);
+        state.connections.remove(&self.id);
     }
 }

@@ -14,6 +14,7 @@ use snapdisk_nbd::{
     TransportError,
 };
 use snapdisk_runtime::{BatchLimiter, PeerCloseProbe, Runtime, TimeoutError};
+use snapdisk_write_order::{ConnectionStatus, WriteRefusal};
 
 use crate::abandoned_writes::WriteGuard;
 use crate::client_reply::ClientReply;
@@ -126,9 +127,9 @@ impl Client<'_> {
                 let permit = self.guard.wait_as_writer(permit).await;
                 let payload = self.read_payload().await?;
                 let write = Write { offset, kind, payload, is_fua, permit };
-                if !self.submit_write(write, &range, reply).await? {
+                if let Err(refusal) = self.submit_write(write, &range, reply).await? {
                     self.runtime.mark_coverage("gateway_abandoned_write");
-                    tracing::info!(?range, "refused a write that its client may have abandoned");
+                    tracing::info!(?range, %refusal, "refused a write");
                     return Err(TransportError::Aborted);
                 }
             }
@@ -149,46 +150,47 @@ impl Client<'_> {
         Err(io::Error::new(io::ErrorKind::TimedOut, TimeoutError(PAYLOAD_TIMEOUT)).into())
     }
 
-    /// Returns `false` instead if the client may have abandoned `write`.
+    /// Each refusal that it returns is final.
     async fn submit_write(
         &mut self,
         mut write: Write,
         range: &Range<u64>,
         mut reply: ClientReply,
-    ) -> Result<bool, TransportError> {
+    ) -> Result<Result<(), WriteRefusal>, TransportError> {
         let Self { device, is_peer_closed, guard, .. } = *self;
         if guard.detect_delayed_close(range, is_peer_closed).await?
             && !self.find_disconnect().await?
         {
-            return Ok(false);
+            return Ok(Err(WriteRefusal::ConnectionClosed));
         }
         let last_write_number = guard.last_write_number.load(Ordering::Relaxed);
         loop {
             // A client closes a connection before it resends that connection's requests. If another
             // connection has written meanwhile, this write may be such an abandoned copy, and would
             // overwrite newer data. A sole writer never needs the system call.
-            let (was_current, is_overtaken) = (Cell::new(false), Cell::new(false));
+            let outcome = Cell::new(Err(WriteRefusal::ConnectionClosed));
             let submission = device.submit_write(write, reply, &|number| {
                 let is_current = number == last_write_number || !is_peer_closed();
-                // After DISC, only an overlapping write counts.
-                if !is_current && !self.has_disconnect {
-                    return false;
-                }
-                was_current.set(is_current);
-                is_overtaken.set(!guard.try_record_write(range, is_current));
-                !is_overtaken.get()
+                let status = match (is_current, self.has_disconnect) {
+                    (true, _) => ConnectionStatus::Open,
+                    (false, true) => ConnectionStatus::Disconnected,
+                    (false, false) => ConnectionStatus::Closed,
+                };
+                outcome.set(guard.try_record_write(range, status).map(|()| status));
+                outcome.get().is_ok()
             });
             (write, reply) = match submission {
                 WriteSubmission::Accepted { last_write_number: number } => {
-                    if was_current.get() {
+                    if outcome.get() == Ok(ConnectionStatus::Open) {
                         guard.last_write_number.store(number, Ordering::Relaxed);
                     }
-                    return Ok(true);
+                    return Ok(Ok(()));
                 }
                 WriteSubmission::PreconditionFailed(write, reply) => (write, reply),
             };
-            if is_overtaken.get() || !self.find_disconnect().await? {
-                return Ok(false);
+            let result = outcome.get().map(drop);
+            if result != Err(WriteRefusal::ConnectionClosed) || !self.find_disconnect().await? {
+                return Ok(result);
             }
         }
     }

@@ -1,34 +1,8 @@
 //! The interface through which the cluster reaches this server's client connections.
 
-use std::ops::Range;
-use std::time::Duration;
-
 use async_trait::async_trait;
-use serde::{Deserialize, Serialize};
 use snapdisk_format::{Epoch, VolumeId};
-
-/// Random. Names a client's connection on every server that executes its requests.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ConnectionId(pub u64);
-
-/// A write history for the volume's next owner. Time in transit makes it look newer, which is safe.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct HistorySummary {
-    pub next_epoch: Epoch,
-    pub last_forgotten_writer: Option<ConnectionId>,
-    pub last_forgotten_age: Duration,
-    pub other_forgotten_age: Duration,
-    /// The writer, age and range of each recent write, oldest first.
-    pub recent: Vec<(ConnectionId, Duration, Range<u64>)>,
-}
-
-impl HistorySummary {
-    pub(crate) fn add_age(&mut self, duration: Duration) {
-        self.last_forgotten_age += duration;
-        self.other_forgotten_age += duration;
-        self.recent.iter_mut().for_each(|(_, age, _)| *age += duration);
-    }
-}
+pub use snapdisk_write_order::{ConnectionId, HistorySummary};
 
 #[async_trait]
 pub trait LocalConnections: Send + Sync {

@@ -12,7 +12,7 @@ use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_volume::volume::Volume;
 
 use super::open_connections::{ConnectionState, POLL_INTERVAL, ResendTime};
-use super::write_history::SharedHistory;
+use super::volume_order::VolumeOrder;
 use crate::connection::config::ConnectionConfig;
 use crate::connection::socket_monitor::SocketMonitor;
 
@@ -22,12 +22,12 @@ const IDLE_LAG_TICK_COUNT: u32 = 3;
 /// heartbeat interval, a tick and the margin for clock drift add to the lag of an idle link.
 const REORDER_TICK_COUNT: u32 = 5;
 
-/// Keeps a connection among its history's open ones until it is dropped.
+/// Keeps a connection among its volume's open ones until it is dropped.
 pub(in crate::connection) struct OrderGuard {
     runtime: Runtime,
     config: ConnectionConfig,
     volume: Volume,
-    history: SharedHistory,
+    order: Arc<VolumeOrder>,
     state: Arc<ConnectionState>,
 }
 
@@ -36,7 +36,7 @@ impl OrderGuard {
         runtime: Runtime,
         config: &ConnectionConfig,
         volume: Volume,
-        history: SharedHistory,
+        order: Arc<VolumeOrder>,
         monitor: SocketMonitor,
         is_link: bool,
     ) -> Self {
@@ -45,25 +45,25 @@ impl OrderGuard {
             false => ResendTime::Monitored,
         };
         let state = Arc::new(ConnectionState { monitor, resend_time: Mutex::new(resend_time) });
-        history.update(|history| {
-            history.connections.states.push(state.clone());
-            history.connections.vacant_range = Range::default();
+        order.waits.update(|waits| {
+            waits.connections.states.push(state.clone());
+            waits.connections.vacant_range = Range::default();
         });
-        Self { runtime, config: config.clone(), volume, history, state }
+        Self { runtime, config: config.clone(), volume, order, state }
     }
 
     pub fn record_control_request(&self) {
-        let mut history = self.history.lock();
+        let mut waits = self.order.waits.lock();
         *self.state.resend_time.lock() = ResendTime::Monitored;
-        history.connections.vacant_range = Range::default();
-        history.invalidate_backlog_check();
+        waits.connections.vacant_range = Range::default();
+        waits.invalidate_backlog_check();
     }
 
     /// Precedes the admission of a write, since the older requests may need the memory. A write
     /// that an earlier backend has released has its own `resend_time`. Cancel-safe.
     pub async fn wait_for_older_requests(&self, resend_time: Option<Instant>) {
-        let Self { runtime, config, volume, history, state } = self;
-        if !history.lock().connections.is_shared() {
+        let Self { runtime, config, volume, order, state } = self;
+        if !order.waits.lock().connections.is_shared() {
             return;
         }
         let (mut now, tick) = (runtime.now(), config.get_tick_interval());
@@ -75,7 +75,7 @@ impl OrderGuard {
         while now < deadline {
             // The end of a forwarder's pause is the resend time of the writes that then follow.
             let start = Instant(now.0.saturating_sub(tick));
-            if !history.lock().connections.has_resend_time_in(start..deadline) {
+            if !order.waits.lock().connections.has_resend_time_in(start..deadline) {
                 return;
             }
             runtime.mark_coverage("write_waited_for_older_requests");
@@ -89,6 +89,6 @@ impl OrderGuard {
 
 impl Drop for OrderGuard {
     fn drop(&mut self) {
-        self.history.lock().connections.states.retain(|state| !Arc::ptr_eq(state, &self.state));
+        self.order.waits.lock().connections.states.retain(|state| !Arc::ptr_eq(state, &self.state));
     }
 }

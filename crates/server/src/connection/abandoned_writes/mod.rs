@@ -1,4 +1,5 @@
-//! Keeps a write that a client has abandoned from being applied after that client's later writes.
+//! Collects the evidence with which [`snapdisk_write_order`] refuses the abandoned writes of plain
+//! connections, and performs the waits that avoid refusals.
 //!
 //! Each write has a resend time, before which its client cannot have abandoned it (see
 //! `SocketMonitor`), unless its connection has ended. It is refused if another connection has
@@ -17,17 +18,15 @@
 
 mod arrival_order;
 mod confirmation;
-mod forgotten_writes;
 mod open_connections;
-mod overlap_filter;
 mod peer_clocks;
 mod store_dates;
+mod volume_order;
 mod write_guard;
-mod write_history;
 
 pub(super) use arrival_order::OrderGuard;
 pub(super) use confirmation::ForwardingGuard;
 pub(crate) use confirmation::{ConfirmConnection, ForwardedClients};
 pub(crate) use peer_clocks::ReadClock;
+pub(super) use volume_order::WriteHistories;
 pub(super) use write_guard::{AbandonedWriteFilter, AcknowledgementBarrier, WriteGuard};
-pub(super) use write_history::WriteHistories;

@@ -17,7 +17,7 @@ use snapdisk_format::manifest::Incarnation;
 use snapdisk_runtime::{Instant, add_max_clock_drift};
 use snapdisk_store::ClockStop;
 
-use super::write_history::WriteHistories;
+use super::volume_order::WriteHistories;
 
 /// The servers of earlier versions do not know [`ReadClock`].
 const CLOCK_QUERY_FORMAT_VERSION: u16 = 3;

@@ -16,12 +16,15 @@ use snapdisk_runtime::{Instant, Runtime, Task};
 use snapdisk_store::{ClockStop, Store, StoreError};
 use snapdisk_volume::BufferPermit;
 use snapdisk_volume::volume::{Volume, VolumeError, Write, WriteData};
+use snapdisk_write_order::{
+    ConnectionStatus, WriteEvidence, WriteHistory, WriteOrder, WriteRefusal,
+};
 
 use super::arrival_order::OrderGuard;
 use super::confirmation::{Confirmation, ForwardedClient, ForwardedClients, ForwardingGuard};
 use super::peer_clocks::PeerClocks;
 use super::store_dates::StoreDates;
-use super::write_history::{RangeHold, SharedHistory, WriteHistories, WriteHistory, WriterState};
+use super::volume_order::{RangeHold, VolumeOrder, WriteHistories, WriterState};
 use crate::connection::config::ConnectionConfig;
 use crate::connection::in_flight::PendingRequest;
 use crate::connection::socket_monitor::{MAX_RETRANSMISSION_TIMEOUT, SocketMonitor};
@@ -90,7 +93,7 @@ impl AbandonedWriteFilter {
         monitor.get_close_detector().probe_close(opened_at);
         WriteGuard {
             filter: self.clone(),
-            history: self.histories.get_history(manifest.id, manifest.epoch),
+            order: self.histories.get_order(manifest.id, manifest.epoch),
             connection,
             monitor,
             client: forwarder.map(ForwardedClient::new),
@@ -111,15 +114,8 @@ impl AbandonedWriteFilter {
         is_link: bool,
     ) -> OrderGuard {
         let manifest = volume.get_manifest();
-        let history = self.histories.get_history(manifest.id, manifest.epoch);
-        OrderGuard::new(
-            self.runtime.clone(),
-            &self.config,
-            volume.clone(),
-            history,
-            monitor,
-            is_link,
-        )
+        let order = self.histories.get_order(manifest.id, manifest.epoch);
+        OrderGuard::new(self.runtime.clone(), &self.config, volume.clone(), order, monitor, is_link)
     }
 
     /// For a connection that this server forwards to the volume's owner.
@@ -190,7 +186,7 @@ impl AbandonedWriteFilter {
 /// The part of a [`WriteGuard`] that its writes in flight share.
 pub(in crate::connection) struct AcknowledgementBarrier {
     filter: Arc<AbandonedWriteFilter>,
-    history: SharedHistory,
+    order: Arc<VolumeOrder>,
     connection: ConnectionId,
     monitor: SocketMonitor,
     opened_at: Instant,
@@ -206,7 +202,7 @@ impl AcknowledgementBarrier {
     ) -> Result<(), VolumeError> {
         let time = self.filter.correct_resend_time(&self.monitor, self.opened_at, resend_time);
         if time < resend_time
-            && self.history.lock().has_conflict(self.connection, &get_range(request), time)
+            && self.order.history.lock().has_conflict(self.connection, &get_range(request), time)
         {
             self.filter.runtime.mark_coverage("acknowledgement_refused_after_clock_stop");
             return Err(VolumeError::Abandoned);
@@ -221,7 +217,11 @@ impl AcknowledgementBarrier {
         let (interval, timeout) = (config.get_tick_interval(), config.stall_limit);
         loop {
             export.wait_for_lease().await?;
-            if !self.history.lock().should_delay_acknowledgement(runtime.now(), interval, timeout) {
+            if !self.order.waits.lock().should_delay_acknowledgement(
+                runtime.now(),
+                interval,
+                timeout,
+            ) {
                 return Ok(());
             }
             runtime.mark_coverage("acknowledgement_delayed_by_backlog");
@@ -232,7 +232,7 @@ impl AcknowledgementBarrier {
 
 pub(in crate::connection) struct WriteGuard {
     filter: Arc<AbandonedWriteFilter>,
-    history: SharedHistory,
+    order: Arc<VolumeOrder>,
     connection: ConnectionId,
     monitor: SocketMonitor,
     /// Present on a link.
@@ -255,25 +255,12 @@ struct WriteArrivals {
     silence: Range<Instant>,
 }
 
-/// Why a write cannot be applied now.
-#[derive(Clone, Copy)]
-enum PreconditionFailure {
-    /// It would replace a write that its client may have sent after abandoning it.
-    Superseded,
-    /// The peer has closed, and is not known to have sent DISC.
-    PeerClosed,
-    /// Another connection has written to its range since the last confirmation.
-    Unconfirmed,
-    /// Another connection has written to its range since the last date of the store.
-    ClockUnchecked,
-}
-
 impl WriteGuard {
     /// Exempts the connection from conflicts with the writes so far if `is_sole_writer`, which
     /// reports that no other connection has written since this one was opened.
     pub fn skip_earlier_writes_if(&mut self, is_sole_writer: impl FnOnce() -> bool) {
         // In this order, so that the answer covers all writes before `end_time`.
-        let end_time = self.history.lock().get_end_time();
+        let end_time = self.order.history.lock().get_end_time();
         if is_sole_writer() {
             self.start_time = end_time;
         }
@@ -296,7 +283,7 @@ impl WriteGuard {
         self.writer.get_or_init(|| {
             let monitor = self.monitor.clone();
             let state = Arc::new(WriterState { monitor, is_blocked: AtomicBool::new(false) });
-            self.history.lock().add_writer(self.connection, state.clone());
+            self.order.add_writer(self.connection, state.clone());
             state
         })
     }
@@ -311,7 +298,7 @@ impl WriteGuard {
         resend_time: Option<Instant>,
     ) -> Result<Reservation, VolumeError> {
         let range = get_range(request);
-        if self.history.lock().is_held(&range) {
+        if self.order.waits.lock().is_held(&range) {
             self.filter.runtime.mark_coverage("write_delayed_by_confirmation");
             self.register_writer();
             let resend_time = resend_time.unwrap_or_else(|| self.monitor.get_resend_time());
@@ -328,16 +315,16 @@ impl WriteGuard {
     async fn wait_for_holds(&self, range: &Range<u64>, resend_time: Instant) {
         let runtime = &self.filter.runtime;
         let timeout = self.get_date_wait_deadline(resend_time) - runtime.now();
-        let release = self.history.wait_until(|history| !history.is_held(range));
+        let release = self.order.waits.wait_until(|waits| !waits.is_held(range));
         if runtime.timeout(timeout, release).await.is_err() {
-            self.history.wait_until(|history| !history.is_held_without_date_wait(range)).await;
+            self.order.waits.wait_until(|waits| !waits.is_held_without_date_wait(range)).await;
         }
     }
 
     pub fn create_acknowledgement_barrier(&self) -> AcknowledgementBarrier {
         AcknowledgementBarrier {
             filter: self.filter.clone(),
-            history: self.history.clone(),
+            order: self.order.clone(),
             connection: self.connection,
             monitor: self.monitor.clone(),
             opened_at: self.opened_at,
@@ -353,7 +340,7 @@ impl WriteGuard {
     ) -> Result<Option<WriteSequence>, VolumeError> {
         let Request { command, offset, length, .. } = pending.request;
         let range = get_range(&pending.request);
-        let create_hold = || RangeHold::new(&self.history, self.connection, range.clone());
+        let create_hold = || RangeHold::new(&self.order, self.connection, range.clone());
         let mut hold = None;
         if let Some(time) = self.get_close_deadline(&range) {
             self.filter.runtime.mark_coverage("write_waited_for_close");
@@ -396,12 +383,13 @@ impl WriteGuard {
                     }
                     return Ok(Some(sequence));
                 }
-                Some(PreconditionFailure::PeerClosed) => return Ok(None),
-                Some(PreconditionFailure::Superseded) => return Err(self.refuse_write()),
-                Some(PreconditionFailure::Unconfirmed) => {
+                Some(WriteRefusal::ConnectionClosed) => return Ok(None),
+                Some(WriteRefusal::EvidenceOutdated) => {}
+                Some(WriteRefusal::Superseded) => return Err(self.refuse_write()),
+                Some(WriteRefusal::Unconfirmed) => {
                     hold.get_or_insert_with(create_hold);
                 }
-                Some(PreconditionFailure::ClockUnchecked) => {
+                Some(WriteRefusal::ClockUnchecked) => {
                     let hold = hold.get_or_insert_with(create_hold);
                     hold.set_waiting_for_date(true);
                     self.wait_as_writer(Box::pin(self.filter.store_dates.wait_for_date())).await;
@@ -423,13 +411,13 @@ impl WriteGuard {
         Some(silence.end + PROXY_CLOSE_DELAY).filter(|&deadline| {
             now < deadline
                 && !silence.is_empty()
-                && self.has_conflict(&self.history.lock(), range, silence.start + stall_limit)
+                && self.has_conflict(&self.order.history.lock(), range, silence.start + stall_limit)
         })
     }
 
     /// Reports whether an applied write is the first that was sent after all those of other connections.
     fn has_become_sole_writer(&self, resend_time: Instant) -> bool {
-        let other_time = self.history.lock().get_other_time(self.connection);
+        let other_time = self.order.history.lock().get_other_time(self.connection);
         other_time + self.filter.config.stall_limit < self.correct_resend_time(resend_time)
             && self.preceding_write_time.lock().replace(other_time) != Some(other_time)
     }
@@ -440,7 +428,7 @@ impl WriteGuard {
         client: &ForwardedClient,
         range: &Range<u64>,
     ) -> Result<Instant, Instant> {
-        let history = self.history.lock();
+        let history = self.order.history.lock();
         match self.has_conflict(&history, range, client.get_confirmed_time()) {
             false => Ok(history.get_end_time()),
             true => Err(history.get_end_time()),
@@ -455,7 +443,7 @@ impl WriteGuard {
         pending: &PendingRequest,
         hold: &mut Option<RangeHold<'a>>,
     ) -> Result<Instant, VolumeError> {
-        let Self { filter, history, connection, .. } = self;
+        let Self { filter, order, connection, .. } = self;
         let AbandonedWriteFilter { runtime, config, peers, .. } = &**filter;
         let range = get_range(&pending.request);
         let confirm = async {
@@ -465,7 +453,7 @@ impl WriteGuard {
                     Ok(confirmed_until) => return Some(confirmed_until),
                     Err(history_end) => history_end,
                 };
-                if self.has_conflict(&history.lock(), &range, pending.resend_time)
+                if self.has_conflict(&order.history.lock(), &range, pending.resend_time)
                     || self.monitor.get_close_detector().probe_close(runtime.now())
                 {
                     return None;
@@ -476,7 +464,7 @@ impl WriteGuard {
                     Some(Confirmation::Ended) => return None,
                     Some(Confirmation::Open) => {
                         hold.get_or_insert_with(|| {
-                            RangeHold::new(history, *connection, range.clone())
+                            RangeHold::new(order, *connection, range.clone())
                         });
                     }
                     Some(Confirmation::Unanswered) => {
@@ -506,37 +494,36 @@ impl WriteGuard {
         range: &Range<u64>,
         resend_time: Instant,
         confirmed_until: Option<Instant>,
-    ) -> Result<(), PreconditionFailure> {
+    ) -> Result<(), WriteRefusal> {
         // In this order, so that the correction includes the stops before `checked_at`.
         let checked_at = self.get_clock_check_time(resend_time);
         let resend_time = self.correct_resend_time(resend_time);
-        let mut history = self.history.lock();
+        let mut history = self.order.history.lock();
         let now = self.filter.runtime.now();
-        let has_conflict = |since| self.has_conflict(&history, range, since);
-        if has_conflict(resend_time) {
-            return Err(PreconditionFailure::Superseded);
-        }
         let detector = self.monitor.get_close_detector();
-        if detector.is_closed(now, has_conflict) {
-            if !detector.has_pending_disconnect() {
-                return Err(PreconditionFailure::PeerClosed);
+        let is_closed = detector.is_closed(now, |since| self.has_conflict(&history, range, since));
+        let (status, open_at) = match is_closed {
+            false => (ConnectionStatus::Open, history.get_end_time()),
+            true if detector.has_pending_disconnect() => {
+                // The history's times before `opened_at` are ages on another clock, and this one may
+                // have stopped since the connection was last open.
+                let open_at =
+                    Some(self.monitor.get_open_time()).filter(|&time| time >= self.opened_at);
+                (ConnectionStatus::Disconnected, open_at.unwrap_or_default())
             }
-            // The history's times before `opened_at` are ages on another clock, and this one may
-            // have stopped since the connection was last open.
-            let open_time =
-                Some(self.monitor.get_open_time()).filter(|&time| time >= self.opened_at);
-            if has_conflict(open_time.unwrap_or_default()) {
-                return Err(PreconditionFailure::Superseded);
-            }
-        }
-        if confirmed_until.is_some_and(has_conflict) {
-            return Err(PreconditionFailure::Unconfirmed);
-        }
-        if checked_at.is_some_and(has_conflict) {
-            return Err(PreconditionFailure::ClockUnchecked);
-        }
-        history.record_write(self.connection, range.clone(), now);
-        Ok(())
+            true => (ConnectionStatus::Closed, Instant::default()),
+        };
+        let skip_earlier_writes = |time: Instant| time.max(self.start_time);
+        history.try_record_write(&WriteEvidence {
+            writer: self.connection,
+            range: range.clone(),
+            received_at: now,
+            resend_at: skip_earlier_writes(resend_time),
+            status,
+            open_at: skip_earlier_writes(open_at),
+            confirmed_at: confirmed_until.map(skip_earlier_writes),
+            clock_checked_at: checked_at.map(skip_earlier_writes),
+        })
     }
 
     /// Returns `None` if a write with `resend_time` must not wait for the store's date. Such waits
@@ -569,7 +556,7 @@ impl WriteGuard {
 impl Drop for WriteGuard {
     fn drop(&mut self) {
         if let Some(state) = self.writer.get() {
-            self.history.lock().remove_writer(self.connection, state);
+            self.order.waits.lock().remove_writer(self.connection, state);
         }
     }
 }

@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
-use snapdisk_cluster::ConnectionId;
 use snapdisk_format::BLOCK_SIZE;
 use snapdisk_runtime::Instant;
+
+use crate::rule::ConnectionId;
 
 const MAX_REGION_COUNT: u64 = 1024;
 
