@@ -34,6 +34,9 @@ pub struct VolumeInfo {
     pub max_iops: Option<u64>,
     /// The limit on bytes read and written a second.
     pub max_bandwidth: Option<u64>,
+    /// A write is applied only if no other connection has written since its connection's handshake.
+    #[serde(default)]
+    pub single_writer: bool,
     /// An import created it, and garbage collection deletes it once it is abandoned.
     #[serde(default)]
     pub is_temporary: bool,
@@ -92,6 +95,10 @@ pub struct UpdateVolumeRequest {
     pub max_iops: Option<u64>,
     /// Bytes read and written a second: at least 1 MiB, or 0 for no limit.
     pub max_bandwidth: Option<u64>,
+    /// Apply a write only if no other connection has written since its connection's handshake. A
+    /// change is refused while a client is connected or the volume is attached.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub single_writer: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -43,6 +43,7 @@ pub(crate) struct AbandonedWriteFilter {
     runtime: Runtime,
     state: Mutex<FilterState>,
     chunk_storage: ChunkStorage,
+    pub is_single_writer: bool,
 }
 
 #[derive(Default)]
@@ -77,11 +78,16 @@ pub(crate) struct WriteGuard {
 }
 
 impl AbandonedWriteFilter {
-    pub fn new(runtime: Runtime, create_spill_file: Option<SpillFileFactory>) -> Arc<Self> {
+    pub fn new(
+        runtime: Runtime,
+        create_spill_file: Option<SpillFileFactory>,
+        is_single_writer: bool,
+    ) -> Arc<Self> {
         Arc::new(Self {
             runtime,
             state: Mutex::default(),
             chunk_storage: ChunkStorage::new(create_spill_file),
+            is_single_writer,
         })
     }
 
@@ -156,6 +162,11 @@ impl WriteGuard {
     pub fn monitor_connection(&self, connection: Connection) -> Connection {
         let reader = self.connection.input.wrap_reader(connection.reader);
         Connection { reader: self.read_ahead.wrap_reader(reader), ..connection }
+    }
+
+    /// See [`SocketOrder::record_handshake`].
+    pub fn record_handshake(&self) {
+        self.filter.state.lock().order.record_handshake(self.id);
     }
 
     /// Records that the next unread byte starts a request.
@@ -283,6 +294,9 @@ impl WriteGuard {
         status: ConnectionStatus,
     ) -> Result<(), WriteRefusal> {
         let order = &mut self.filter.state.lock().order;
+        if self.filter.is_single_writer {
+            order.check_single_writer(self.id)?;
+        }
         let evidence = order.create_evidence(self.id, range.clone(), status);
         order.try_record_write(&evidence)
     }
@@ -291,7 +305,7 @@ impl WriteGuard {
     pub fn export_state(&self) -> InheritedGuard {
         InheritedGuard {
             last_write_number: self.last_write_number.load(Ordering::Relaxed),
-            socket: self.filter.state.lock().order.get_socket(self.id).save_state(),
+            socket: self.filter.state.lock().order.save_socket(self.id),
         }
     }
 }

@@ -9,7 +9,9 @@ use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use snapdisk_block::BlockDevice;
 use snapdisk_nbd::option::ReplyType;
-use snapdisk_nbd::{Features, HandshakeEvent, ServerHandshake, ServerTransmission, TransportError};
+use snapdisk_nbd::{
+    ExportInfo, Features, HandshakeEvent, ServerHandshake, ServerTransmission, TransportError,
+};
 use snapdisk_runtime::{Connection, Listener, Runtime, UnreadBytesProbe};
 
 use crate::abandoned_writes::{AbandonedWriteFilter, InheritedGuard, WriteGuard};
@@ -81,7 +83,7 @@ impl SocketServer {
         let Self { runtime, device, names, .. } = &self;
         let connection = guard.monitor_connection(connection);
         let Some((transmission, export_name)) =
-            self.start_transmission(connection, negotiation.get().cloned()).await
+            self.start_transmission(connection, negotiation.get().cloned(), &guard).await
         else {
             return ConnectionEnd::Failure;
         };
@@ -103,6 +105,7 @@ impl SocketServer {
         &self,
         connection: Connection,
         inherited: Option<Negotiation>,
+        guard: &WriteGuard,
     ) -> Option<(ServerTransmission, String)> {
         if let Some(Negotiation { export_name, has_structured_replies, has_block_status, .. }) =
             inherited
@@ -110,7 +113,11 @@ impl SocketServer {
             let features = Features { has_structured_replies, has_block_status };
             return Some((ServerTransmission::new(connection, features), export_name));
         }
-        match self.runtime.timeout(HANDSHAKE_TIMEOUT, self.negotiate_export(connection)).await {
+        match self
+            .runtime
+            .timeout(HANDSHAKE_TIMEOUT, self.negotiate_export(connection, guard))
+            .await
+        {
             Ok(Ok(opened)) => return opened,
             Ok(Err(error)) => tracing::info!(%error, "a client's handshake failed"),
             Err(error) => tracing::info!(%error, "a client's handshake failed"),
@@ -118,12 +125,17 @@ impl SocketServer {
         None
     }
 
+    fn get_export_info(&self) -> ExportInfo {
+        ExportInfo::from(self.device.get_info()).with_multi_conn(!self.filter.is_single_writer)
+    }
+
     /// Also returns the export name that the client has used.
     async fn negotiate_export(
         &self,
         connection: Connection,
+        guard: &WriteGuard,
     ) -> Result<Option<(ServerTransmission, String)>, TransportError> {
-        let Self { device, names, .. } = self;
+        let names = &self.names;
         let mut handshake = ServerHandshake::start(connection).await?;
         while let Some(event) = handshake.read_event().await? {
             match event {
@@ -131,11 +143,12 @@ impl SocketServer {
                     handshake.send_export_list(&[names.get_full_name()]).await?
                 }
                 HandshakeEvent::Info { export_name } if names.is_accepted(&export_name) => {
-                    handshake.send_export_info(&device.get_info().into()).await?;
+                    handshake.send_export_info(&self.get_export_info()).await?;
                 }
                 HandshakeEvent::Open { export_name } if names.is_accepted(&export_name) => {
                     names.record_open(&export_name);
-                    let transmission = handshake.accept_export(&device.get_info().into()).await?;
+                    guard.record_handshake();
+                    let transmission = handshake.accept_export(&self.get_export_info()).await?;
                     return Ok(Some((transmission, export_name)));
                 }
                 HandshakeEvent::Info { export_name } | HandshakeEvent::Open { export_name } => {

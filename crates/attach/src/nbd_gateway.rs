@@ -179,7 +179,11 @@ impl NbdGateway {
 
     pub(crate) fn create_socket_server(&self) -> SocketServer {
         let Self { runtime, device, names, create_spill_file, .. } = self.clone();
-        let filter = AbandonedWriteFilter::new(runtime.clone(), create_spill_file);
+        let filter = AbandonedWriteFilter::new(
+            runtime.clone(),
+            create_spill_file,
+            self.gateway.is_single_writer(),
+        );
         SocketServer { filter, runtime, device, names }
     }
 
@@ -187,7 +191,8 @@ impl NbdGateway {
     pub(crate) fn serve_transmission(&self, connection: Connection) -> Task<ConnectionEnd> {
         let (runtime, device) = (self.runtime.clone(), self.device.clone());
         self.runtime.spawn(async move {
-            let guard = AbandonedWriteFilter::new(runtime.clone(), None)
+            // A kernel device has one connection, so it meets the single-writer rule without a check.
+            let guard = AbandonedWriteFilter::new(runtime.clone(), None, false)
                 .create_guard(connection.count_unread_bytes.clone(), 0);
             let connection = guard.monitor_connection(connection);
             let transmission = ServerTransmission::new(connection, Features::default());

@@ -145,6 +145,12 @@ impl Edit {
             && !is_request_applied(manifest, *request_id)
     }
 
+    /// Clients and gateways read that setting only when they connect, so an owner must commit such an
+    /// edit together with the release of an unused volume.
+    pub fn changes_single_writer(&self, manifest: &Manifest) -> bool {
+        matches!(self, Edit::User(_, UserEdit::Configure(settings)) if settings.changes_single_writer(manifest))
+    }
+
     /// Returns the edit to apply instead, if damage prevents a checkpoint and the user permits that.
     pub fn permit_data_loss(&self) -> Option<Self> {
         let mut edit = self.clone();
@@ -306,6 +312,9 @@ impl UserEdit {
             }
             UserEdit::Configure(settings) => {
                 settings.check_attachment(manifest)?;
+                if settings.changes_single_writer(manifest) && manifest.attachment.is_some() {
+                    return Err(create_in_use_error(&manifest.name));
+                }
                 settings.apply(manifest);
             }
             UserEdit::RecordMove => {}

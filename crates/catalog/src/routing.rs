@@ -69,10 +69,11 @@ pub async fn edit_named_volume(
 
 impl Edit {
     pub fn needs_unused_volume(&self) -> bool {
-        matches!(
-            self,
-            Edit::User(_, UserEdit::Restore { .. } | UserEdit::Delete { force: false, .. })
-        )
+        match self {
+            Edit::User(_, UserEdit::Restore { .. } | UserEdit::Delete { force: false, .. }) => true,
+            Edit::User(_, UserEdit::Configure(settings)) => settings.is_single_writer.is_some(),
+            _ => false,
+        }
     }
 }
 

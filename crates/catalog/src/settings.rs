@@ -15,6 +15,7 @@ pub struct VolumeSettings {
     pub max_iops: Option<u64>,
     /// In bytes a second. Zero removes the limit.
     pub max_bandwidth: Option<u64>,
+    pub is_single_writer: Option<bool>,
 }
 
 impl VolumeSettings {
@@ -28,9 +29,15 @@ impl VolumeSettings {
         Ok(())
     }
 
+    pub(crate) fn changes_single_writer(self, manifest: &Manifest) -> bool {
+        self.is_single_writer.is_some_and(|value| value != manifest.settings.is_single_writer)
+    }
+
     pub(crate) fn apply(self, manifest: &mut Manifest) {
         manifest.settings.durability = self.durability.unwrap_or(manifest.settings.durability);
         manifest.sector_size = self.sector_size.unwrap_or(manifest.sector_size);
+        manifest.settings.is_single_writer =
+            self.is_single_writer.unwrap_or(manifest.settings.is_single_writer);
         let limits = &mut manifest.settings.limits;
         limits.max_iops = self.max_iops.map_or(limits.max_iops, NonZeroU64::new);
         limits.max_bandwidth = self.max_bandwidth.map_or(limits.max_bandwidth, NonZeroU64::new);

@@ -8,6 +8,8 @@
 pub enum Feature {
     /// `volume set` changes a volume's sector size, and a gateway cannot.
     FixedSectorSize,
+    /// [`crate::manifest::InheritedSettings::is_single_writer`].
+    SingleWriter,
 }
 
 impl Feature {
@@ -15,6 +17,7 @@ impl Feature {
     pub fn get_format_version(self) -> u16 {
         match self {
             Self::FixedSectorSize => 4,
+            Self::SingleWriter => 4,
         }
     }
 }

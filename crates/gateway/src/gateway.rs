@@ -78,6 +78,7 @@ impl<C: Completion + Send + 'static> Gateway<C> {
                 export,
                 export_name: format_export_name(&config.target, export, &attached),
                 has_default_name: attached.gateway_token.is_none(),
+                is_single_writer: attached.is_single_writer,
                 write_buffer_bytes: config.write_buffer_bytes,
                 checksum_seed,
                 servers: Vec::new(),
@@ -188,6 +189,11 @@ impl<C: Completion + Send + 'static> Gateway<C> {
         self.initial_state.has_default_name
     }
 
+    /// See [`Attached::is_single_writer`].
+    pub fn is_single_writer(&self) -> bool {
+        self.initial_state.is_single_writer
+    }
+
     /// Returns the error for a request that has exceeded the stall timeout.
     pub fn create_stall_error(&self) -> GatewayError {
         self.context.create_stall_error()
@@ -252,7 +258,10 @@ async fn try_create_attachment(
     if let Some(snapshot) = snapshot {
         let export = Export::Snapshot { volume, snapshot };
         let owner: Incarnation = cluster.call_any_server(&servers, &Call::Locate(export)).await?;
-        return Ok((export, Attached { owner, gateway_token: None, name_salt: 0 }));
+        return Ok((
+            export,
+            Attached { owner, gateway_token: None, name_salt: 0, is_single_writer: false },
+        ));
     }
     let attachment = attachment.unwrap_or_else(|| AttachmentId(runtime.random_u64()));
     let (holder, is_forced) = (config.holder.clone(), config.is_forced);
@@ -265,6 +274,7 @@ async fn try_create_attachment(
         endpoint,
         is_forced,
         dead_attachments: config.dead_attachments.clone(),
+        supports_single_writer: true,
     });
     config.is_attachment_requested.store(true, Ordering::Relaxed);
     Ok((Export::Volume { volume, attachment }, cluster.call_any_server(&servers, &call).await?))

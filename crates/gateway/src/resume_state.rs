@@ -21,6 +21,8 @@ pub struct ResumeState {
     pub export: Export,
     pub(crate) export_name: String,
     pub(crate) has_default_name: bool,
+    #[serde(default)]
+    pub(crate) is_single_writer: bool,
     pub(crate) write_buffer_bytes: u32,
     pub(crate) checksum_seed: u64,
     pub servers: Vec<String>,

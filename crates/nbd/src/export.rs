@@ -39,6 +39,12 @@ impl ExportInfo {
         Self { size_bytes, flags: common | if is_read_only { Flags::READ_ONLY } else { writable } }
     }
 
+    /// Sets or clears `CAN_MULTI_CONN`.
+    pub fn with_multi_conn(mut self, is_supported: bool) -> Self {
+        self.flags.set(TransmissionFlags::CAN_MULTI_CONN, is_supported);
+        self
+    }
+
     pub fn is_read_only(&self) -> bool {
         self.flags.contains(TransmissionFlags::READ_ONLY)
     }

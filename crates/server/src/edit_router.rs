@@ -81,7 +81,9 @@ impl VolumeRequest for EditVolume {
         volume: &Volume,
     ) -> Result<EditOutcome, OwnerError> {
         self.0.complete_earlier_attempt(&router.node.store, &volume.get_manifest()).await;
-        if self.0.changes_durability(&volume.get_manifest()) {
+        if self.0.changes_durability(&volume.get_manifest())
+            && !self.0.changes_single_writer(&volume.get_manifest())
+        {
             return router.mover.reopen_volume(volume, self.0).await.map(|()| None);
         }
         if self.0.needs_unused_volume() {

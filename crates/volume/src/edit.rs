@@ -28,6 +28,9 @@ pub async fn edit_owned_volume(runtime: &Runtime, volume: &Volume, edit: &Edit) 
         volume.prepare_job_checkpoint().await;
     }
     let result = match edit {
+        _ if edit.changes_single_writer(&volume.get_manifest()) => {
+            volume.release(ReleaseKind::IfUnused, apply).await
+        }
         _ if edit.changes_durability(&volume.get_manifest()) => {
             volume.release(ReleaseKind::Always, apply).await
         }

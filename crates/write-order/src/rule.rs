@@ -46,6 +46,11 @@ pub enum WriteRefusal {
         "the client may have abandoned the write, and another connection has written its range"
     )]
     Superseded,
+    /// Final, like `Superseded`.
+    #[error(
+        "the volume is single-writer, and another connection has written since this one's handshake"
+    )]
+    OtherWriter,
     /// The caller searches the unread input for DISC, and retries if it finds one.
     #[error("the client has closed the connection")]
     ConnectionClosed,

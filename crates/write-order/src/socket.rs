@@ -20,7 +20,10 @@ use serde::{Deserialize, Serialize};
 use snapdisk_runtime::Instant;
 
 use self::arrivals::{Arrival, ArrivalTracker, SavedArrivals};
-use crate::rule::{ConnectionId, ConnectionStatus, WriteEvidence, WriteOrder, is_overlap};
+use crate::rule::{
+    ConnectionId, ConnectionStatus, WriteEvidence, WriteOrder, WriteRefusal, is_overlap,
+};
+use crate::single_writer::{WriteCounter, WriterPosition};
 
 /// A client is assumed to wait at least this long before it gives up on a write without closing.
 const RESEND_DELAY: Duration = Duration::from_secs(2);
@@ -37,6 +40,7 @@ const WHOLE_DEVICE: Range<u64> = 0..u64::MAX;
 pub struct SocketOrder {
     sockets: BTreeMap<ConnectionId, SocketState>,
     next_id: u64,
+    counter: WriteCounter,
 }
 
 /// The events of a connection since which a [`SocketOrder`] keeps the writes of the others.
@@ -51,6 +55,7 @@ pub enum SocketPosition {
 /// One connection of a [`SocketOrder`].
 pub struct SocketState {
     arrivals: ArrivalTracker,
+    handshake_position: WriterPosition,
     opened_at: Instant,
     has_written: bool,
     /// For how long its backlog has delayed other connections while it was not blocked.
@@ -80,6 +85,9 @@ pub struct SavedSocketState {
     has_written: bool,
     overtaking_writes: Vec<(Range<u64>, Duration)>,
     rewritten_ranges: Vec<Range<u64>>,
+    /// No other connection has written since the handshake. Format version 3 has no such field.
+    #[serde(default)]
+    is_sole_writer: bool,
 }
 
 impl SavedSocketState {
@@ -93,6 +101,7 @@ impl SavedSocketState {
             has_written: false,
             overtaking_writes: Vec::new(),
             rewritten_ranges: Vec::new(),
+            is_sole_writer: false,
         }
     }
 }
@@ -106,6 +115,7 @@ impl SocketOrder {
             saved.overtaking_writes.iter().map(|(range, time)| (range.clone(), Instant(*time)));
         let socket = SocketState {
             arrivals: ArrivalTracker::new(saved.arrivals),
+            handshake_position: self.counter.create_position(saved.is_sole_writer),
             opened_at: Instant(saved.opened_at),
             has_written: saved.has_written,
             backlog_delay: Duration::ZERO,
@@ -120,6 +130,33 @@ impl SocketOrder {
         self.next_id += 1;
         self.sockets.insert(id, socket);
         id
+    }
+
+    pub fn save_socket(&self, id: ConnectionId) -> SavedSocketState {
+        let socket = &self.sockets[&id];
+        let overtaking_writes = socket.overtaking_writes.iter();
+        SavedSocketState {
+            recent_ranges: socket.recent_ranges.clone(),
+            arrivals: socket.arrivals.export_state(),
+            opened_at: socket.opened_at.0,
+            active_at: socket.active_at.0,
+            has_written: socket.has_written,
+            overtaking_writes: overtaking_writes
+                .map(|(range, time)| (range.clone(), time.0))
+                .collect(),
+            rewritten_ranges: socket.rewritten_ranges.iter().cloned().collect(),
+            is_sole_writer: self.counter.is_sole_writer(id, socket.handshake_position),
+        }
+    }
+
+    /// Must precede the final reply of the handshake of connection `id`.
+    pub fn record_handshake(&mut self, id: ConnectionId) {
+        self.get_socket(id).handshake_position = self.counter.create_position(true);
+    }
+
+    /// See [`WriteCounter::check_single_writer`].
+    pub fn check_single_writer(&self, id: ConnectionId) -> Result<(), WriteRefusal> {
+        self.counter.check_single_writer(id, self.sockets[&id].handshake_position)
     }
 
     pub fn remove_socket(&mut self, id: ConnectionId) {
@@ -201,6 +238,7 @@ impl WriteOrder for SocketOrder {
     }
 
     fn record_write(&mut self, writer: ConnectionId, range: Range<u64>, time: Instant) {
+        self.counter.record_write(Some(writer));
         let opened_at = self.get_socket(writer).opened_at;
         for (_, other) in self.sockets.iter_mut().filter(|(id, _)| **id != writer) {
             other.record_other_write(&range, time, opened_at);
@@ -266,21 +304,6 @@ impl SocketState {
             self.rewritten_ranges.clear();
         }
         is_rewritten
-    }
-
-    pub fn save_state(&self) -> SavedSocketState {
-        let overtaking_writes = self.overtaking_writes.iter();
-        SavedSocketState {
-            recent_ranges: self.recent_ranges.clone(),
-            arrivals: self.arrivals.export_state(),
-            opened_at: self.opened_at.0,
-            active_at: self.active_at.0,
-            has_written: self.has_written,
-            overtaking_writes: overtaking_writes
-                .map(|(range, time)| (range.clone(), time.0))
-                .collect(),
-            rewritten_ranges: self.rewritten_ranges.iter().cloned().collect(),
-        }
     }
 
     /// The write arrived by `arrived_at`, on a connection that was opened at `opened_at`.

@@ -258,6 +258,7 @@ fn format_volume(volume: &VolumeInfo) -> String {
         ("Size", format_size(volume.size_bytes)),
         ("Sector size", volume.sector_size_bytes.map_or("not set".to_owned(), |it| it.to_string())),
         ("Durability", volume.durability.to_string()),
+        ("Single writer", volume.single_writer.to_string()),
         ("URI", volume.uri.clone()),
         ("Owner", volume.owner.as_deref().unwrap_or("none").to_owned()),
         ("Created", format_time(volume.created_at_unix_seconds)),

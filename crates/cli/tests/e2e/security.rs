@@ -208,6 +208,7 @@ async fn clients_cannot_call_as_peers_or_name_other_volumes_by_identifier() {
         endpoint: None,
         is_forced: true,
         dead_attachments: Vec::new(),
+        supports_single_writer: true,
     };
     for call in [
         Call::Attach(request),

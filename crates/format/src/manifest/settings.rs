@@ -16,6 +16,10 @@ pub struct InheritedSettings {
     pub durability: Durability,
     #[serde(skip_serializing_if = "is_default")]
     pub limits: IoLimits,
+    /// A write is applied only if no other connection has written since its connection's handshake.
+    /// Needs [`crate::Feature::SingleWriter`]. It changes only between two epochs, without an attachment.
+    #[serde(skip_serializing_if = "is_default")]
+    pub is_single_writer: bool,
 }
 
 /// Where a write must be before its flush is acknowledged. `Replicated` needs format version 2.

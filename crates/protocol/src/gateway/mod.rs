@@ -55,6 +55,9 @@ pub struct AttachRequest {
     /// `is_forced`, once the owner has confirmed that its gateway is absent.
     #[serde(default)]
     pub dead_attachments: Vec<AttachmentId>,
+    /// The gateway enforces [`Attached::is_single_writer`]. One of format version 3 does not.
+    #[serde(default)]
+    pub supports_single_writer: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +86,10 @@ pub struct Attached {
     /// See [`snapdisk_format::export::LatestAttachment::name_salt`].
     #[serde(default)]
     pub name_salt: u64,
+    /// The gateway must apply the single-writer rule to its clients. The volume's setting cannot
+    /// change during an attachment.
+    #[serde(default)]
+    pub is_single_writer: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

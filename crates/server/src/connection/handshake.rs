@@ -113,7 +113,8 @@ impl ClientService {
             }
             let is_read_only =
                 manifest.attachment.is_some() || !grant.permits(Access::Attach, name.volume);
-            Ok(ExportInfo::new(manifest.size_bytes, is_read_only))
+            let info = ExportInfo::new(manifest.size_bytes, is_read_only);
+            Ok(info.with_multi_conn(!manifest.settings.is_single_writer))
         };
         if let Some(info) = self.reject_on_error(handshake, describe).await? {
             handshake.send_export_info(&info).await?;
@@ -295,7 +296,9 @@ impl ClientService {
             is_read_only,
             _guard,
         };
-        Ok(OpenContent { info: ExportInfo::new(view.size_bytes, is_read_only), role, backend })
+        let info =
+            ExportInfo::new(view.size_bytes, is_read_only).with_multi_conn(!view.is_single_writer);
+        Ok(OpenContent { info, role, backend })
     }
 
     /// Authorizes an option that reads the manifest of `volume`, and reserves the memory for that.

@@ -42,6 +42,8 @@ pub(super) struct VolumeView {
     pub token: ExportToken,
     pub size_bytes: u64,
     pub is_attached: bool,
+    #[serde(default)]
+    pub is_single_writer: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -73,6 +73,7 @@ impl LocalBackend {
             token: binding.token.unwrap_or(manifest.token),
             size_bytes: manifest.size_bytes,
             is_attached: manifest.attachment.is_some(),
+            is_single_writer: manifest.settings.is_single_writer,
         };
         let (filter, monitor) = (&context.write_filter, origin.monitor.clone());
         let order = filter.create_order_guard(volume, monitor.clone(), forwarder.is_some());

@@ -27,6 +27,14 @@ impl VolumeRequest for AttachVolume {
         volume: &Volume,
     ) -> Result<Self::Response, OwnerError> {
         let AttachRequest { token, attachment, holder, endpoint, is_forced, .. } = self.0;
+        // A change of the setting ends the epoch, so this value also holds when the attach commits.
+        let is_single_writer = volume.get_manifest().settings.is_single_writer;
+        if is_single_writer && !self.0.supports_single_writer {
+            return Ok(Err(Refusal::Rejected(format!(
+                "volume {} is single-writer, which this gateway cannot enforce; upgrade snapdisk on its host",
+                volume.get_manifest().name
+            ))));
+        }
         let (node, mut displacement) = (&cluster.node, Displacement::from(is_forced));
         let current = volume.get_manifest().attachment.clone();
         let is_dead = |it: &Attachment| self.0.dead_attachments.contains(&it.position.attachment);
@@ -65,6 +73,7 @@ impl VolumeRequest for AttachVolume {
                 owner: node.get_latest_engine().get_incarnation().clone(),
                 gateway_token: manifest.gateway_token,
                 name_salt: manifest.latest_attachment.as_ref().map_or(0, |latest| latest.name_salt),
+                is_single_writer,
             }),
             Err(VolumeError::TokenMismatch) => Err(Refusal::TokenChanged),
             Err(VolumeError::Attached { holder }) => {

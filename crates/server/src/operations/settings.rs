@@ -35,13 +35,22 @@ impl VolumeOperations {
         name: &str,
         request: UpdateVolumeRequest,
     ) -> Result<VolumeInfo, ApiError> {
-        let UpdateVolumeRequest { durability, sector_size_bytes, max_iops, max_bandwidth } =
-            request;
+        let UpdateVolumeRequest {
+            durability,
+            sector_size_bytes,
+            max_iops,
+            max_bandwidth,
+            single_writer,
+        } = request;
         let sector_size = decode_sector_size(sector_size_bytes)?;
         self.require_format(request_id, name, 2, "a change of a volume's settings").await?;
         if sector_size.is_some() {
             let version = Feature::FixedSectorSize.get_format_version();
             self.require_format(request_id, name, version, "a change of the sector size").await?;
+        }
+        if single_writer == Some(true) {
+            let version = Feature::SingleWriter.get_format_version();
+            self.require_format(request_id, name, version, "a single-writer volume").await?;
         }
         validate_limit("max_iops", max_iops, MIN_IOPS_LIMIT)?;
         validate_limit("max_bandwidth", max_bandwidth, MIN_BANDWIDTH_LIMIT)?;
@@ -50,6 +59,7 @@ impl VolumeOperations {
             sector_size,
             max_iops,
             max_bandwidth,
+            is_single_writer: single_writer,
         };
         self.edit_and_describe(request_id, name, UserEdit::Configure(settings)).await
     }

@@ -232,6 +232,7 @@ impl VolumeOperations {
             }),
             max_iops: result.settings.limits.max_iops.map(u64::from),
             max_bandwidth: result.settings.limits.max_bandwidth.map(u64::from),
+            single_writer: result.settings.is_single_writer,
             is_temporary: manifest.is_temporary,
             space: None,
         }

@@ -37,6 +37,7 @@ mod replicated_commits;
 mod replicated_takeover;
 mod settings;
 mod shutdown;
+mod single_writer;
 mod snapshot_failover;
 mod sole_writer;
 mod stopped_clocks;

@@ -6,6 +6,7 @@ mod gateway;
 mod lost_objects;
 mod pauses;
 mod shutdown;
+mod single_writer;
 mod wrong_bodies;
 
 use std::time::Duration;
@@ -77,6 +78,7 @@ pub enum Interleaving {
     CollectionBeforePin,
     EffectDuringRefusal,
     GatewayPause,
+    SingleWriter,
     RepeatedResume,
     SnapshotDuringFailover,
     LostMemberEntry,
@@ -105,7 +107,7 @@ impl Interleaving {
         Self::LostReplayedEntry,
     ];
     /// These cost more time, and leave no damage, so they come first.
-    const RARE: [Self; 18] = [
+    const RARE: [Self; 19] = [
         Self::DuplicateAfterLostName,
         Self::FullGatewayMemory,
         Self::DetachBeforeReplay,
@@ -118,6 +120,7 @@ impl Interleaving {
         Self::CollectionBeforePin,
         Self::EffectDuringRefusal,
         Self::GatewayPause,
+        Self::SingleWriter,
         Self::RepeatedResume,
         Self::SnapshotDuringFailover,
         Self::LostMemberEntry,
@@ -206,6 +209,7 @@ impl Workload {
             Interleaving::CollectionBeforePin => round.collect_before_pin().await,
             Interleaving::EffectDuringRefusal => round.apply_request_during_refusal().await,
             Interleaving::GatewayPause => round.abandon_write_in_gateway_pause().await,
+            Interleaving::SingleWriter => round.write_to_single_writer_volume().await,
             Interleaving::RepeatedResume => round.resume_gateway_twice().await,
             Interleaving::SnapshotDuringFailover => round.snapshot_during_failover().await,
             Interleaving::LostMemberEntry => round.lose_member_entry().await,

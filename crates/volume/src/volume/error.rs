@@ -2,6 +2,7 @@
 
 use snapdisk_log::lease::Fenced;
 use snapdisk_records::ObjectError;
+use snapdisk_write_order::WriteRefusal;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum VolumeError {
@@ -32,6 +33,8 @@ pub enum VolumeError {
     WriteNumberGap { expected: u64, received: Option<u64> },
     #[error("the client has abandoned the write")]
     Abandoned,
+    #[error(transparent)]
+    WriteRefused(#[from] WriteRefusal),
     #[error(transparent)]
     Object(#[from] ObjectError),
 }

@@ -217,7 +217,14 @@ impl Session {
         received: Option<u64>,
     ) -> Result<bool, VolumeError> {
         match (self.kind, &state.get_manifest().attachment) {
-            (SessionKind::Plain { .. }, None) => Ok(false),
+            (SessionKind::Plain { .. }, None) => {
+                if let Some(id) = self.connection_id
+                    && state.get_manifest().settings.is_single_writer
+                {
+                    state.connections.check_single_writer(id)?;
+                }
+                Ok(false)
+            }
             (SessionKind::Plain { .. }, Some(attachment)) => {
                 Err(VolumeError::Attached { holder: attachment.holder.clone() })
             }

@@ -8,11 +8,12 @@ use super::format_volume;
 use crate::arguments::{parse_sector_size, parse_size};
 use crate::client::ClientOptions;
 
-/// Change a volume's settings, also while it is in use
+/// Change a volume's settings
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   snapdisk volume set work --durability replicated
-  snapdisk volume set work --max-iops 3000 --max-bandwidth 125MiB")]
+  snapdisk volume set work --max-iops 3000 --max-bandwidth 125MiB
+  snapdisk volume set work --single-writer true")]
 pub struct Arguments {
     name: String,
     #[command(flatten)]
@@ -34,6 +35,10 @@ struct Changes {
     /// The most bytes read and written a second, such as 125MiB; 0 removes the limit
     #[arg(long, value_name = "SIZE", value_parser = parse_bandwidth)]
     max_bandwidth: Option<u64>,
+    /// Refuse a write if another connection has written since its own connected; a change needs a
+    /// volume without clients
+    #[arg(long, value_name = "BOOL", value_parser = clap::builder::BoolishValueParser::new())]
+    single_writer: Option<bool>,
 }
 
 fn parse_bandwidth(text: &str) -> Result<u64, String> {
@@ -41,9 +46,16 @@ fn parse_bandwidth(text: &str) -> Result<u64, String> {
 }
 
 pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
-    let Changes { durability, sector_size, max_iops, max_bandwidth } = arguments.changes;
+    let Changes { durability, sector_size, max_iops, max_bandwidth, single_writer } =
+        arguments.changes;
     let sector_size_bytes = sector_size.map(SectorSize::get_bytes);
-    let request = UpdateVolumeRequest { durability, sector_size_bytes, max_iops, max_bandwidth };
+    let request = UpdateVolumeRequest {
+        durability,
+        sector_size_bytes,
+        max_iops,
+        max_bandwidth,
+        single_writer,
+    };
     let volume = options.create_client()?.update_volume(&arguments.name, &request).await?;
     options.print(&volume, format_volume)
 }

@@ -3,6 +3,7 @@
 mod memory;
 mod reload;
 mod sandboxes;
+mod single_writer;
 
 use std::time::Duration;
 

@@ -143,8 +143,13 @@ impl Drop for RangeHold<'_> {
 /// The histories of the volumes that this server owns.
 pub(crate) struct WriteHistories {
     runtime: Runtime,
-    /// Each has its time of creation.
-    histories: Mutex<BTreeMap<VolumeId, (Epoch, Arc<VolumeOrder>, Instant)>>,
+    histories: Mutex<BTreeMap<VolumeId, HistoryEntry>>,
+}
+
+struct HistoryEntry {
+    epoch: Epoch,
+    order: Arc<VolumeOrder>,
+    created_at: Instant,
 }
 
 impl WriteHistories {
@@ -158,8 +163,8 @@ impl WriteHistories {
 
     /// Summarizes `epoch`, which must have ended.
     pub fn export_summary(&self, id: VolumeId, epoch: Epoch) -> Option<HistorySummary> {
-        let (_, order, _) =
-            self.histories.lock().get(&id).filter(|entry| entry.0 == epoch)?.clone();
+        let order =
+            self.histories.lock().get(&id).filter(|entry| entry.epoch == epoch)?.order.clone();
         Some(order.history.lock().create_summary(Epoch(epoch.0 + 1), self.runtime.now()))
     }
 
@@ -170,15 +175,12 @@ impl WriteHistories {
 
     /// Reports whether a volume has several plain connections.
     pub(super) fn has_shared_volume(&self) -> bool {
-        self.histories
-            .lock()
-            .values()
-            .any(|(_, order, _)| order.waits.lock().connections.is_shared())
+        self.histories.lock().values().any(|entry| entry.order.waits.lock().connections.is_shared())
     }
 
     pub fn retain_volumes(&self, is_owned: impl Fn(VolumeId) -> bool) {
         let now = self.runtime.now();
-        self.histories.lock().retain(|id, (_, order, created_at)| {
+        self.histories.lock().retain(|id, HistoryEntry { order, created_at, .. }| {
             Arc::strong_count(order) > 1
                 || now - *created_at < MIN_HISTORY_LIFETIME
                 || is_owned(*id)
@@ -189,12 +191,15 @@ impl WriteHistories {
         let create = || Arc::new(VolumeOrder { history: Mutex::new(new), waits: Watch::default() });
         let mut histories = self.histories.lock();
         match histories.get(&id) {
-            Some((current, order, _)) if *current == epoch => order.clone(),
+            Some(entry) if entry.epoch == epoch => entry.order.clone(),
             // The epoch has ended, so nothing will be written to this history.
-            Some((current, ..)) if *current > epoch => create(),
+            Some(entry) if entry.epoch > epoch => create(),
             _ => {
                 let order = create();
-                histories.insert(id, (epoch, order.clone(), self.runtime.now()));
+                histories.insert(
+                    id,
+                    HistoryEntry { epoch, order: order.clone(), created_at: self.runtime.now() },
+                );
                 order
             }
         }

@@ -385,7 +385,9 @@ impl WriteGuard {
                 }
                 Some(WriteRefusal::ConnectionClosed) => return Ok(None),
                 Some(WriteRefusal::EvidenceOutdated) => {}
-                Some(WriteRefusal::Superseded) => return Err(self.refuse_write()),
+                Some(WriteRefusal::Superseded | WriteRefusal::OtherWriter) => {
+                    return Err(self.refuse_write());
+                }
                 Some(WriteRefusal::Unconfirmed) => {
                     hold.get_or_insert_with(create_hold);
                 }

@@ -18,11 +18,11 @@ use crate::workload::gateway::shared_memory::SimulatedMemory;
 use crate::workload::plain::ABANDON_TIMEOUT;
 
 /// Dropping it kills the gateway.
-struct GatewayProcess<'a> {
+pub(super) struct GatewayProcess<'a> {
     workload: &'a Workload,
     host: String,
     process: Process,
-    gateway: NbdGateway,
+    pub gateway: NbdGateway,
 }
 
 impl Drop for GatewayProcess<'_> {
@@ -32,7 +32,7 @@ impl Drop for GatewayProcess<'_> {
 }
 
 impl GatewayProcess<'_> {
-    async fn connect_client(&self) -> Option<Client> {
+    pub async fn connect_client(&self) -> Option<Client> {
         let export_name = self.gateway.get_export_name();
         self.workload.open_export(&self.host, &self.host, &export_name).await.ok()
     }
@@ -128,7 +128,11 @@ impl Round<'_> {
         verify_value(&self.connect_without_token(&export_name).await?, NEW_VALUE).await
     }
 
-    async fn start_gateway(&self, name: &str, mode: StartMode) -> Option<GatewayProcess<'_>> {
+    pub(super) async fn start_gateway(
+        &self,
+        name: &str,
+        mode: StartMode,
+    ) -> Option<GatewayProcess<'_>> {
         let Self { cluster, workload, .. } = self;
         let host = format!("gateway-{name}");
         let (process, config) =

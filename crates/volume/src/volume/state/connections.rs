@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use snapdisk_format::manifest::ClientConnection;
+use snapdisk_write_order::{ConnectionId, WriteCounter, WriteRefusal, WriterPosition};
 
 use crate::volume::error::VolumeError;
 
@@ -17,16 +18,13 @@ const MAX_ABSENCE: Duration = Duration::from_secs(60);
 pub(in crate::volume) struct Connections {
     entries: BTreeMap<u64, Entry>,
     /// The writes of this epoch.
-    write_count: u64,
-    last_writer: Option<u64>,
-    /// `write_count` after the last write that was not from `last_writer`.
-    other_write_count: u64,
+    counter: WriteCounter,
 }
 
 struct Entry {
-    /// Its `is_sole_writer` is as of `initial_write_count`.
+    /// Its `is_sole_writer` is outdated; `position` replaces it.
     connection: ClientConnection,
-    initial_write_count: u64,
+    position: WriterPosition,
     session_count: usize,
     is_expected: bool,
     /// The last answer of its server.
@@ -34,10 +32,10 @@ struct Entry {
 }
 
 impl Entry {
-    fn new(connection: ClientConnection, initial_write_count: u64, is_expected: bool) -> Self {
+    fn new(connection: ClientConnection, counter: &WriteCounter, is_expected: bool) -> Self {
         Self {
+            position: counter.create_position(connection.is_sole_writer),
             connection,
-            initial_write_count,
             session_count: 0,
             is_expected,
             is_reported_open: false,
@@ -51,13 +49,14 @@ impl Entry {
 
 impl Connections {
     pub fn new(expected: &[ClientConnection]) -> Self {
-        let entries = expected.iter().map(|it| (it.id, Entry::new(it.clone(), 0, true)));
-        Self { entries: entries.collect(), ..Self::default() }
+        let counter = WriteCounter::default();
+        let entries = expected.iter().map(|it| (it.id, Entry::new(it.clone(), &counter, true)));
+        Self { entries: entries.collect(), counter }
     }
 
     pub fn add_session(&mut self, connection: ClientConnection) {
         let entry = self.entries.entry(connection.id);
-        entry.or_insert(Entry::new(connection, self.write_count, false)).session_count += 1;
+        entry.or_insert(Entry::new(connection, &self.counter, false)).session_count += 1;
     }
 
     pub fn remove_session(&mut self, id: u64) {
@@ -106,26 +105,23 @@ impl Connections {
     }
 
     pub fn record_write(&mut self, writer: Option<u64>) {
-        if std::mem::replace(&mut self.last_writer, writer) != writer {
-            self.other_write_count = self.write_count;
-        }
-        self.write_count += 1;
+        self.counter.record_write(writer.map(ConnectionId));
     }
 
     /// Only the last `later_write_count` writes can have overtaken the connection.
     pub fn mark_as_sole_writer(&mut self, id: u64, later_write_count: u64) {
-        let write_count = self.write_count - later_write_count;
-        self.update_entry(id, |entry| {
-            (entry.connection.is_sole_writer, entry.initial_write_count) = (true, write_count);
-        });
+        let position = self.counter.create_earlier_position(later_write_count);
+        self.update_entry(id, |entry| entry.position = position);
     }
 
     pub fn is_sole_writer(&self, id: u64) -> bool {
-        let other_write_count =
-            if self.last_writer == Some(id) { self.other_write_count } else { self.write_count };
-        self.entries.get(&id).is_some_and(|entry| {
-            entry.connection.is_sole_writer && other_write_count <= entry.initial_write_count
-        })
+        self.check_single_writer(id).is_ok()
+    }
+
+    /// A connection that was absent for [`MAX_ABSENCE`] is refused, since the writes meanwhile are unknown.
+    pub fn check_single_writer(&self, id: u64) -> Result<(), WriteRefusal> {
+        let entry = self.entries.get(&id).ok_or(WriteRefusal::OtherWriter)?;
+        self.counter.check_single_writer(ConnectionId(id), entry.position)
     }
 
     /// Returns the connections that the next owner must expect.
