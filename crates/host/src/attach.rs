@@ -207,15 +207,11 @@ async fn serve_device(
         Err(error) if state.record.gateway.is_some() => tracing::warn!("{error}"),
         result => result?,
     }
-    ResumeDeadline::new(&state.directory, arguments.stall_timeout)
-        .create_if_missing(state, &arguments.records);
     let gateway = attach_gateway(arguments, options, state, signals).await?;
     let is_resumable = state.record.gateway.is_some();
     let is_reloaded = state.inheritance.is_some();
     let mut resumed_identity = state.record.device.clone().filter(|device| device.is_configured());
     let deadline = ResumeDeadline::new(&state.directory, arguments.stall_timeout);
-    // The attach may have continued with another state.
-    deadline.create_if_missing(state, &arguments.records);
     let has_open_socket = state.inheritance.as_ref().is_some_and(|it| !is_peer_closed(&it.socket));
     let is_late =
         !has_open_socket && !gateway.get_export_info().is_read_only() && deadline.has_passed();
@@ -235,6 +231,7 @@ async fn serve_device(
         if let Some(path) = arguments.device.filter(|_| arguments.force) {
             free_replaced_device(&driver, &arguments.records, path, gateway.get_export()).await?;
         }
+        deadline.renew_deadline();
         let pending = PendingDevice::new(&gateway, sector_size);
         state.record.pending_device = Some(pending.clone());
         state.save_record()?;

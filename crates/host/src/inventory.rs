@@ -196,7 +196,7 @@ fn get_attachment(export: Export) -> Option<AttachmentId> {
     }
 }
 
-/// For the device of a gateway with another `--record-dir`, or of release 0.1.0. The driver does
+/// For the device of a gateway with another `--record-dir`. The driver does
 /// not report whether its socket is open. In doubt, the gateway counts as running.
 fn has_attach_process(device: &ConnectedDevice) -> bool {
     // `/sys/block` has the devices of the whole host, but a container's `/proc` only its own processes.

@@ -79,9 +79,9 @@ pub struct StateRecord {
     /// The values of `--server`, or else of `--api`: another cluster may have the same `target`.
     pub cluster_addresses: Vec<String>,
     pub socket: Option<PathBuf>,
-    /// Identifies the sandbox that has `socket`. Earlier releases omit it.
+    /// Identifies the sandbox that has `socket`.
     pub socket_mount: Option<String>,
-    /// Identifies the sandbox of a snapshot's `device`. Earlier releases omit it.
+    /// Identifies the sandbox of a snapshot's `device`.
     pub mount_namespace: Option<MountNamespace>,
     pub device: Option<DeviceIdentity>,
     /// Saved before the connect. [`StateDirectory::read_record`] moves its device to `device`.

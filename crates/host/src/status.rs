@@ -26,7 +26,7 @@ pub struct GatewayStatus {
     pub target: String,
     /// The device or socket.
     pub path: String,
-    /// `None` for a socket, and in the status of an earlier release.
+    /// `None` for a socket.
     pub backend_identifier: Option<String>,
     pub export: Export,
     pub pid: u32,
@@ -40,17 +40,11 @@ impl GatewayStatus {
         read_json_file(&directory.join(FILE_NAME))
     }
 
-    /// Returns the time since the last change of the status in `directory`, if it is that of `export`.
-    pub fn read_age(directory: &Path, export: Export) -> Option<Duration> {
-        Self::read_from(directory).filter(|status| status.export == export)?;
-        fs::metadata(directory.join(FILE_NAME)).ok()?.modified().ok()?.elapsed().ok()
-    }
-
     /// A gateway with another status directory may have connected the same path and name since.
     pub fn has_device(&self, device: &ConnectedDevice) -> bool {
         device.path.to_string() == self.path
             && device.target == self.target
-            && self.backend_identifier.as_ref().is_none_or(|it| *it == device.backend_identifier)
+            && self.backend_identifier.as_ref() == Some(&device.backend_identifier)
     }
 }
 

@@ -16,12 +16,7 @@ pub async fn list_servers(
     if !configured_servers.is_empty() {
         return Ok(configured_servers.to_vec());
     }
-    let status = options.create_client()?.get_status().await?;
-    // An older server would execute an attach without the checks of this release. A gateway that
-    // has attached learns such servers from its owner.
-    let (outdated, upgraded): (Vec<_>, Vec<_>) = (status.list_reachable_addresses().into_iter())
-        .partition(|address| status.outdated_servers.contains(address));
-    Ok(if upgraded.is_empty() { outdated } else { upgraded })
+    Ok(options.create_client()?.get_status().await?.list_reachable_addresses())
 }
 
 pub struct ApiDiscovery(pub ClusterAccess);

@@ -204,8 +204,7 @@ fn is_same_endpoint(arguments: &AttachOptions, saved: &StateRecord) -> bool {
     let device = saved.device.as_ref().map(|device| device.get_path());
     saved.socket.as_deref().map(resolve_socket_path)
         == arguments.socket.as_deref().map(resolve_socket_path)
-        && (saved.socket_mount.is_none()
-            || saved.socket_mount == arguments.socket.as_deref().map(identify_private_mount))
+        && saved.socket_mount == arguments.socket.as_deref().map(identify_private_mount)
         && arguments.device.zip(device).is_none_or(|(requested, saved)| requested == saved)
 }
 

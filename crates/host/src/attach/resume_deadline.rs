@@ -16,10 +16,7 @@ use snapdisk_attach::kernel::{SocketProbe, get_max_reconnect_delay};
 use snapdisk_runtime::Task;
 use snapdisk_runtime::system::create_runtime;
 
-use super::resume::SavedState;
-use crate::record::RecordDirectory;
 use crate::state::StateDirectory;
-use crate::status::{GatewayStatus, get_status_directory};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -40,24 +37,10 @@ impl ResumeDeadline {
         }
     }
 
-    /// A gateway of an earlier release has no deadline. It counts as dead since its last status.
-    pub fn create_if_missing(&self, state: &SavedState, records: &RecordDirectory) {
-        if self.path.exists() {
-            return;
-        }
-        let now = get_monotonic_time();
-        let dead_device = state.record.device.as_ref().filter(|_| state.inheritance.is_none());
-        let age = dead_device.map_or(Some(Duration::ZERO), |device| {
-            let directory =
-                get_status_directory(&records.get_status_path(), &device.get_path().to_string());
-            GatewayStatus::read_age(&directory, state.record.gateway.as_ref()?.export)
-        });
-        self.set_deadline(now + self.max_delay.saturating_sub(age.unwrap_or(Duration::MAX)));
-    }
-
+    /// A missing file counts as passed, since it proves nothing about the device's requests.
     pub fn has_passed(&self) -> bool {
         let deadline = fs::metadata(&self.path).and_then(|metadata| metadata.modified());
-        deadline.is_ok_and(|deadline| deadline <= get_monotonic_time())
+        !deadline.is_ok_and(|deadline| deadline > get_monotonic_time())
     }
 
     /// A gateway that has failed answers with EIO, so its deadline passes before the first such reply.
@@ -67,6 +50,13 @@ impl ResumeDeadline {
             deadline.has_gateway_failed.store(true, Ordering::Relaxed);
             deadline.set_deadline(get_monotonic_time());
         });
+    }
+
+    /// Call it before a connect, so that a process that dies during the connect can be resumed.
+    pub fn renew_deadline(&self) {
+        if !self.has_gateway_failed.load(Ordering::Relaxed) {
+            self.set_deadline(get_monotonic_time() + self.max_delay);
+        }
     }
 
     /// Renews the deadline at once, and then until the task is dropped.

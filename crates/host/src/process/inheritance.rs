@@ -1,11 +1,10 @@
 //! Replaces a gateway's program, and passes its sockets to the new one.
 #![allow(unsafe_code)]
 
-use std::fs::{self, File, Permissions};
+use std::fs::File;
 use std::io::BufReader;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
-use std::os::unix::fs::{FileExt, PermissionsExt};
-use std::os::unix::net::UnixListener;
+use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
@@ -41,8 +40,8 @@ pub struct Inheritance<Descriptor = OwnedFd> {
 struct EncodedInheritance {
     #[serde(flatten)]
     inheritance: Inheritance<RawFd>,
-    /// Has the [`InheritedGuard`] of each client. Earlier releases pass none.
-    guard_file: Option<RawFd>,
+    /// Has the [`InheritedGuard`] of each client.
+    guard_file: RawFd,
 }
 
 impl<Descriptor> Inheritance<Descriptor> {
@@ -73,27 +72,12 @@ pub fn take_inheritance() -> Result<Option<Inheritance>> {
         Ok(descriptor)
     };
     let mut inheritance = inheritance.map_descriptors(own_descriptor)?;
-    if let Some(descriptor) = guard_file {
-        let file = BufReader::new(File::from(own_descriptor(&descriptor)?));
-        let guards: Vec<Option<InheritedGuard>> = serde_json::from_reader(file)?;
-        for ((_, negotiation), guard) in inheritance.clients.iter_mut().zip(guards) {
-            negotiation.guard = guard;
-        }
-    } else if let Err(error) = restrict_socket_mode(&inheritance.socket) {
-        tracing::warn!(%error, "cannot restrict the mode of the inherited socket");
+    let file = BufReader::new(File::from(own_descriptor(&guard_file)?));
+    let guards: Vec<Option<InheritedGuard>> = serde_json::from_reader(file)?;
+    for ((_, negotiation), guard) in inheritance.clients.iter_mut().zip(guards) {
+        negotiation.guard = guard;
     }
     Ok(Some(inheritance))
-}
-
-/// Under umask 0, earlier releases create a socket with mode 777. Any other mode was chosen.
-fn restrict_socket_mode(socket: &OwnedFd) -> io::Result<()> {
-    let address = UnixListener::from(socket.try_clone()?).local_addr()?;
-    if let Some(path) = address.as_pathname()
-        && fs::metadata(path)?.permissions().mode() == libc::S_IFSOCK | 0o777
-    {
-        fs::set_permissions(path, Permissions::from_mode(0o770))?;
-    }
-    Ok(())
 }
 
 /// Executes the installed program with this process's arguments. Returns only if that fails.
@@ -106,8 +90,7 @@ pub fn replace_program(inheritance: &Inheritance<BorrowedFd<'_>>) -> anyhow::Err
         let guards: Vec<_> = inheritance.clients.iter().map(|(_, it)| &it.guard).collect();
         let file = File::from(memfd_create("write-guards", MemfdFlags::empty())?);
         file.write_all_at(&serde_json::to_vec(&guards)?, 0)?;
-        let encoded =
-            EncodedInheritance { inheritance: numbers, guard_file: Some(file.as_raw_fd()) };
+        let encoded = EncodedInheritance { inheritance: numbers, guard_file: file.as_raw_fd() };
         command.env(INHERITANCE_VARIABLE, serde_json::to_string(&encoded)?);
         let error = command.args(env::args_os().skip(1)).exec();
         // `exec` has restored the default action of SIGPIPE.

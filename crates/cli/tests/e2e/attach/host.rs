@@ -61,7 +61,7 @@ async fn dead_device_is_freed_without_touching_the_mount_of_another_host() {
     let gateway =
         GuestGateway::attach_to_cluster(&guest, &cluster, "other --device /dev/nbd0").await;
 
-    // A device is found also without its status, as after a gateway of release 0.1.0.
+    // A device is found also without its status, as with another `--record-dir`.
     guest.run_script("mkdir empty").await;
     expect_failure(&guest, "snapdisk host free /dev/nbd0 --record-dir empty", "is running").await;
     kill_gateway(&guest, &gateway).await;

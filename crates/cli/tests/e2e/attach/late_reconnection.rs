@@ -181,7 +181,7 @@ async fn reload_does_not_replace_a_socket_that_has_been_closed_for_the_stall_tim
 async fn resume_previous_release(script: &str) -> bool {
     let guest = Guest::boot().await;
     let cluster = start_cluster(1, "").await;
-    let program = get_repository().join("target/test-tools/bin/snapdisk-format-2");
+    let program = get_repository().join("target/test-tools/bin/snapdisk-format-3");
     let (program, address) = (program.to_str().unwrap(), &cluster.servers[0].nbd_address);
     let arguments = "work --stall-timeout 20s";
     let gateway =
@@ -199,13 +199,6 @@ async fn late_resume_does_not_revive_the_device_of_the_previous_release() {
 }
 
 #[tokio::test]
-async fn gateway_of_the_previous_release_with_a_recent_status_is_resumed() {
-    assert!(resume_previous_release("kill -KILL $(<gateway.pid)").await);
-}
-
-/// An open bug: that release writes its status only when it changes.
-#[tokio::test]
-#[should_panic(expected = "the resume took another device")]
 async fn idle_gateway_of_the_previous_release_is_resumed() {
     let is_resumed = resume_previous_release("sleep 25; kill -KILL $(<gateway.pid)").await;
     assert!(is_resumed, "the resume took another device");

@@ -163,7 +163,7 @@ async fn overlapping_writes_that_arrive_during_a_reload_keep_their_order() {
 /// A reload makes it execute the current program.
 fn start_previous_release(cluster: &Cluster) -> Process {
     let current = cluster.create_command(&["attach", "work", "--socket", "s"]);
-    let previous = get_repository().join("target/test-tools/bin/snapdisk-format-2");
+    let previous = get_repository().join("target/test-tools/bin/snapdisk-format-3");
     let mut command = std::process::Command::new(previous);
     command.arg0(current.get_program()).args(current.get_args()).env_clear();
     command.envs(current.get_envs().filter_map(|(name, value)| Some((name, value?))));
@@ -187,14 +187,16 @@ async fn connections_survive_a_reload_from_the_previous_release() {
 }
 
 #[tokio::test]
-async fn only_a_reload_from_the_previous_release_restricts_mode_777() {
-    let cluster = start_cluster(1, "").await;
-    let mut gateway = start_previous_release(&cluster);
-    gateway.wait_for_line("nbd+unix").await;
-    let path = cluster.get_directory().join("s");
-    for expected_mode in [0o770, 0o777] {
-        rustix::fs::chmod(&path, 0o777.into()).unwrap();
-        cluster.run_cli("reload work").await.expect_success();
-        assert_eq!(rustix::fs::stat(&path).unwrap().st_mode & 0o777, expected_mode);
-    }
+async fn socket_gateway_of_the_previous_release_is_resumed_with_its_writes() {
+    let mut cluster = start_cluster(1, "").await;
+    let mut process = start_previous_release(&cluster);
+    let uri = process.wait_for_line("nbd+unix").await.parse().unwrap();
+    let mut previous = Attachment { process, uri };
+    write_chunk(&previous.connect_client().await, 0, 1).await;
+    previous.process.kill();
+    cluster.servers[0].process.kill();
+    cluster.servers[0].restart().await;
+    let resumed = attach_volume(&cluster, "work --socket s").await;
+    assert_eq!(resumed.uri.export_name, previous.uri.export_name);
+    expect_chunk(&resumed.connect_client().await, 0, 1).await;
 }
