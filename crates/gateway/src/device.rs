@@ -46,6 +46,8 @@ struct Status {
     device_size_bytes: Option<u64>,
     /// `Ok` after a clean detach.
     outcome: Option<Result<(), GatewayError>>,
+    /// True once a detach or a failure has begun to answer every request with EIO.
+    is_failing_requests: bool,
     failure_callback: Option<Box<dyn FnOnce() + Send>>,
 }
 
@@ -90,11 +92,10 @@ impl<C: Completion> QueuedDevice<C> {
                 record,
             ));
         }
-        let mut queue = self.queue.lock();
-        queue.set_ring(ring, recovered.durable, writes);
+        self.queue.lock().set_ring(ring, recovered.durable, writes);
         if recovered.is_detaching {
             self.runtime.mark_coverage("gateway_resumed_detach");
-            queue.close();
+            self.start_failing_requests(RequestQueue::close);
         }
         Ok(())
     }
@@ -123,15 +124,30 @@ impl<C: Completion> QueuedDevice<C> {
         GatewayStatistics { retained_bytes, ..*self.statistics.lock() }
     }
 
-    /// Runs `callback` before a failure completes any request, or at once if the device has failed.
+    /// Runs `callback` before a detach or a failure answers any request with EIO, or at once if
+    /// either has begun.
     pub fn set_failure_callback(&self, callback: impl FnOnce() + Send + 'static) {
         let mut status = self.status.lock();
-        if matches!(status.outcome, Some(Err(_))) {
+        if status.is_failing_requests {
             drop(status);
             callback();
         } else {
             status.failure_callback = Some(Box::new(callback));
         }
+    }
+
+    /// Applies `transition`, after which the queue fails requests. Every such transition must use this
+    /// function, so that the failure callback precedes the first failed request.
+    fn start_failing_requests(&self, transition: fn(&mut RequestQueue<C>)) {
+        let callback = {
+            let mut status = self.status.lock();
+            status.is_failing_requests = true;
+            status.failure_callback.take()
+        };
+        if let Some(callback) = callback {
+            callback();
+        }
+        self.queue.update(transition);
     }
 
     /// After a failure every request gets EIO, and writes that were not flushed may be lost.
@@ -146,7 +162,7 @@ impl<C: Completion> QueuedDevice<C> {
 
     /// Refuses new requests, makes all writes durable and ends the attachment.
     pub async fn detach(&self) -> Result<(), GatewayError> {
-        self.queue.update(RequestQueue::close);
+        self.start_failing_requests(RequestQueue::close);
         self.wait_until_ended().await
     }
 
@@ -249,10 +265,8 @@ impl<C: Completion> QueuedDevice<C> {
     pub fn end_attachment(&self, outcome: Result<(), GatewayError>) {
         if outcome.is_err() {
             self.runtime.mark_coverage("gateway_failed");
-            let callback = self.status.lock().failure_callback.take();
-            callback.into_iter().for_each(|callback| callback());
         }
-        self.queue.update(RequestQueue::fail);
+        self.start_failing_requests(RequestQueue::fail);
         self.status.update(|status| status.outcome = Some(outcome));
     }
 }
@@ -340,6 +354,20 @@ mod tests {
             device.end_attachment(Err(GatewayError::AttachmentEnded));
             set_callback("late callback");
             assert_eq!(*events.0.lock(), ["callback", "error", "late callback"]);
+        });
+    }
+
+    #[test]
+    fn failure_callback_precedes_the_first_request_that_a_detach_fails() {
+        Simulation::run(0, async |simulation| {
+            let config = GatewayConfig::new("work", Vec::new(), "host");
+            let device = QueuedDevice::new(simulation.get_runtime(), &config, false);
+            let events = EventLog::default();
+            let callback_events = events.clone();
+            device.set_failure_callback(move || callback_events.0.lock().push("callback"));
+            assert!(device.detach().now_or_never().is_none());
+            device.submit_flush(events.clone());
+            assert_eq!(*events.0.lock(), ["callback", "error"]);
         });
     }
 }

@@ -211,16 +211,19 @@ async fn serve_device(
     let is_resumable = state.record.gateway.is_some();
     let is_reloaded = state.inheritance.is_some();
     let mut resumed_identity = state.record.device.clone().filter(|device| device.is_configured());
-    let deadline = ResumeDeadline::new(&state.directory, arguments.stall_timeout);
     let has_open_socket = state.inheritance.as_ref().is_some_and(|it| !is_peer_closed(&it.socket));
-    let is_late =
-        !has_open_socket && !gateway.get_export_info().is_read_only() && deadline.has_passed();
+    let is_late = !has_open_socket
+        && !gateway.get_export_info().is_read_only()
+        && ResumeDeadline::has_passed(&state.directory);
     if let Some(path) = resumed_identity.take_if(|_| is_late).map(|device| device.get_path()) {
-        tracing::warn!("{}", DeviceError::ReconnectTimeout(path));
+        tracing::warn!(
+            "{path} may have failed requests, so it is not resumed: unmount it, and mount again"
+        );
         driver.disconnect_device(path).await?;
         state.record.device = None;
     }
-    deadline.expire_on_failure(&gateway);
+    let deadline = ResumeDeadline::open(&state.directory, &gateway)
+        .with_context(|| format!("cannot write to {}", state.directory.get_path().display()))?;
     let connect = async {
         ensure!(!is_reloaded, "the device was disconnected during a reload");
         let requested_size = arguments.sector_size.or(arguments.default_sector_size);
@@ -231,7 +234,7 @@ async fn serve_device(
         if let Some(path) = arguments.device.filter(|_| arguments.force) {
             free_replaced_device(&driver, &arguments.records, path, gateway.get_export()).await?;
         }
-        deadline.renew_deadline();
+        deadline.renew_before_connect();
         let pending = PendingDevice::new(&gateway, sector_size);
         state.record.pending_device = Some(pending.clone());
         state.save_record()?;

@@ -1,15 +1,18 @@
-//! The time until which the driver keeps a device's requests waiting if its gateway dies now.
+//! The time until which a writable device may be resumed, because none of its requests has failed.
 //!
-//! It is a time of the monotonic clock, stored as an empty file's modification time, which needs
-//! no free space.
+//! Requests fail in two ways. The gateway fails them from the start of a detach or a failure, and
+//! ends the deadline first. The driver fails them once its socket has been closed for the stall
+//! timeout, so the gateway renews the deadline only while that socket is open.
+//!
+//! The deadline is a time of the monotonic clock, stored as an empty file's modification time.
 
 use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
+use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use snapdisk_attach::NbdGateway;
 use snapdisk_attach::kernel::{SocketProbe, get_max_reconnect_delay};
@@ -19,82 +22,78 @@ use snapdisk_runtime::system::create_runtime;
 use crate::state::StateDirectory;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+/// A deadline that has always passed.
+const NOT_RESUMABLE: SystemTime = SystemTime::UNIX_EPOCH;
 
-#[derive(Clone)]
 pub struct ResumeDeadline {
-    path: PathBuf,
+    /// It stays open, so that an update needs neither free space nor a free descriptor. `None` once
+    /// it records [`NOT_RESUMABLE`] because the gateway fails requests.
+    file: Arc<Mutex<Option<File>>>,
     max_delay: Duration,
-    has_gateway_failed: Arc<AtomicBool>,
 }
 
 impl ResumeDeadline {
-    pub fn new(directory: &StateDirectory, stall_timeout: Duration) -> Self {
-        let path = directory.get_path().join("deadline");
-        Self {
-            path,
-            max_delay: get_max_reconnect_delay(stall_timeout),
-            has_gateway_failed: Arc::default(),
-        }
-    }
-
     /// A missing file counts as passed, since it proves nothing about the device's requests.
-    pub fn has_passed(&self) -> bool {
-        let deadline = fs::metadata(&self.path).and_then(|metadata| metadata.modified());
+    pub fn has_passed(directory: &StateDirectory) -> bool {
+        let deadline = fs::metadata(get_file_path(directory)).and_then(|it| it.modified());
         !deadline.is_ok_and(|deadline| deadline > get_monotonic_time())
     }
 
-    /// A gateway that has failed answers with EIO, so its deadline passes before the first such reply.
-    pub fn expire_on_failure(&self, gateway: &NbdGateway) {
-        let deadline = self.clone();
+    /// Opens or creates the file, and makes `gateway` end the deadline before it fails any request.
+    pub fn open(directory: &StateDirectory, gateway: &NbdGateway) -> io::Result<Self> {
+        let file = Arc::new(Mutex::new(Some(open_file(directory)?)));
+        let callback_file = file.clone();
         gateway.set_failure_callback(move || {
-            deadline.has_gateway_failed.store(true, Ordering::Relaxed);
-            deadline.set_deadline(get_monotonic_time());
+            if let Some(file) = callback_file.lock().take()
+                && let Err(error) = file.set_modified(NOT_RESUMABLE)
+            {
+                tracing::error!(%error, "cannot record that the device must not be resumed");
+            }
         });
+        Ok(Self { file, max_delay: get_max_reconnect_delay(gateway.get_config().stall_timeout) })
     }
 
-    /// Call it before a connect, so that a process that dies during the connect can be resumed.
-    pub fn renew_deadline(&self) {
-        if !self.has_gateway_failed.load(Ordering::Relaxed) {
-            self.set_deadline(get_monotonic_time() + self.max_delay);
-        }
+    /// Lets another process resume the device if this one dies during the connect that follows.
+    pub fn renew_before_connect(&self) {
+        self.renew_if(|| true);
     }
 
     /// Renews the deadline at once, and then until the task is dropped.
     pub fn start_renewal(self, socket: SocketProbe) -> Task<()> {
-        if let Some(deadline) = self.compute_next_deadline(&socket) {
-            self.set_deadline(deadline);
-        }
+        self.renew_if(|| socket.is_open());
         create_runtime().spawn(async move {
             loop {
                 tokio::time::sleep(RENEWAL_INTERVAL).await;
-                if let Some(deadline) = self.compute_next_deadline(&socket) {
-                    // A failure leaves an earlier deadline, which is safe.
-                    let _ = self.write_deadline(deadline);
-                }
+                self.renew_if(|| socket.is_open());
             }
         })
     }
 
-    /// The driver's timeout runs from its close of `socket`, even while this process lives.
-    fn compute_next_deadline(&self, socket: &SocketProbe) -> Option<SystemTime> {
+    /// Reads the clock before it calls `is_socket_open`, so that a pause cannot extend the deadline.
+    fn renew_if(&self, is_socket_open: impl FnOnce() -> bool) {
         let deadline = get_monotonic_time() + self.max_delay;
-        (socket.is_open() && !self.has_gateway_failed.load(Ordering::Relaxed)).then_some(deadline)
-    }
-
-    fn set_deadline(&self, deadline: SystemTime) {
-        if let Err(error) = self.write_deadline(deadline) {
-            tracing::warn!(%error, "cannot write {}", self.path.display());
+        if let Some(file) = self.file.lock().as_ref().filter(|_| is_socket_open()) {
+            // A failure leaves an earlier deadline, which is safe.
+            let _ = file.set_modified(deadline);
         }
     }
+}
 
-    fn write_deadline(&self, deadline: SystemTime) -> io::Result<()> {
-        if let Ok(file) = File::open(&self.path) {
-            return file.set_modified(deadline);
+fn get_file_path(directory: &StateDirectory) -> PathBuf {
+    directory.get_path().join("deadline")
+}
+
+fn open_file(directory: &StateDirectory) -> io::Result<File> {
+    let path = get_file_path(directory);
+    match File::open(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            // A new file has the time of the wall clock, which is far ahead of the monotonic clock.
+            let temporary_path = path.with_extension("new");
+            let file = File::create(&temporary_path)?;
+            file.set_modified(NOT_RESUMABLE)?;
+            fs::rename(temporary_path, path).map(|()| file)
         }
-        // A new file has the time of the wall clock.
-        let temporary_path = self.path.with_extension("new");
-        File::create(&temporary_path)?.set_modified(deadline)?;
-        fs::rename(temporary_path, &self.path)
+        result => result,
     }
 }
 

@@ -3,7 +3,7 @@
 use super::device::GuestGateway;
 use super::device_operations::{CLOSE_DEVICE_SOCKET, start_stalled_reload};
 use super::start_cluster;
-use crate::harness::{Guest, get_repository};
+use crate::harness::{Guest, Process, get_repository};
 
 const READ_DEVICE: &str = "dd if=/dev/nbd0 of=/dev/null bs=4K count=1 iflag=direct";
 
@@ -116,6 +116,60 @@ async fn resume_does_not_revive_the_device_that_a_failed_gateway_has_left() {
         output.exit_code == 1 && output.text.contains("may have failed requests"),
         "{output:?}"
     );
+}
+
+/// Kills a gateway whose detach has failed a request, and waits for a server that `inject_fault` stops.
+async fn check_resume_after_an_interrupted_detach(guest: Guest, inject_fault: fn(&mut Process)) {
+    let mut cluster = start_cluster(1, "").await;
+    let arguments = "work --device /dev/nbd0";
+    let address = cluster.servers[0].nbd_address.clone();
+    guest.run_script("cp $(command -v snapdisk) program").await;
+    let gateway =
+        GuestGateway::attach_with_program(&guest, "./program", "gateway", &address, arguments)
+            .await;
+    // The gateway then cannot start the write-back, so the unflushed write stalls the detach itself.
+    guest
+        .run_script(
+            "chmod -x program; sleep 1000 </dev/nbd0 &>/dev/null & echo $! >holder.pid
+            head -c 4K /dev/urandom >data; dd if=data of=/dev/nbd0 bs=4K seek=1 oflag=direct",
+        )
+        .await;
+    inject_fault(&mut cluster.servers[0].process);
+    // A read that precedes the detach waits instead of failing.
+    guest
+        .run_script(&format!(
+            "kill $(<gateway.pid)
+            until [[ -e read.failed ]]; do
+                sleep 0.5; ({READ_DEVICE} || touch read.failed) &>/dev/null &
+            done
+            kill -KILL $(<gateway.pid)"
+        ))
+        .await;
+    gateway.wait_for_exit().await;
+    match cluster.servers[0].process.is_running() {
+        true => cluster.servers[0].process.resume(),
+        false => cluster.servers[0].restart().await,
+    }
+    let script = format!("timeout 40 snapdisk attach {arguments} --server {address}");
+    let output = guest.try_run_script(&script).await;
+    assert!(
+        output.exit_code == 1 && output.text.contains("may have failed requests"),
+        "{output:?}"
+    );
+
+    guest.run_script("kill $(<holder.pid)").await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+    guest.run_script("dd if=/dev/nbd0 bs=4K skip=1 count=1 iflag=direct | cmp data").await;
+}
+
+#[tokio::test]
+async fn resume_does_not_revive_a_device_whose_detach_waited_for_a_paused_owner() {
+    check_resume_after_an_interrupted_detach(Guest::boot().await, Process::pause).await;
+}
+
+#[tokio::test]
+async fn resume_does_not_revive_a_device_whose_detach_waited_for_a_dead_owner_on_linux_6_12() {
+    check_resume_after_an_interrupted_detach(Guest::boot_linux_6_12().await, Process::kill).await;
 }
 
 #[tokio::test]
