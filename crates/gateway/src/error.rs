@@ -38,6 +38,7 @@ impl GatewayError {
         matches!(
             self,
             Self::AttachmentEnded
+                | Self::SnapshotNameReused(_)
                 | Self::WritesLost { .. }
                 | Self::InvalidProgress { .. }
                 | Self::InvalidState(_)

@@ -480,6 +480,10 @@ async fn resume_gateway(
         if !state.is_same_endpoint {
             gateway.flush_writes().await?;
         }
+        // The previous program has checked the name before a reload.
+        if arguments.target.snapshot.is_some() && state.inheritance.is_none() {
+            check_snapshot_name(&gateway).await?;
+        }
         Ok(state.is_same_endpoint.then_some(gateway))
     };
     if state.inheritance.is_some() {
@@ -522,6 +526,19 @@ async fn resume_gateway(
             state.directory.get_path().display()
         )
     })
+}
+
+/// Fails unless the target of `gateway` still names its snapshot. Detaches if it names another one.
+async fn check_snapshot_name(gateway: &NbdGateway) -> Result<(), GatewayError> {
+    let timeout = gateway.get_config().attach_timeout;
+    let result = tokio::time::timeout(timeout, gateway.probe_cluster()).await.map_err(|_| {
+        let last_error = "no server resolved the snapshot's name".to_owned();
+        GatewayError::AttachTimeout { timeout, last_error }
+    })?;
+    if let Err(GatewayError::SnapshotNameReused(_)) = result {
+        gateway.detach().await?;
+    }
+    result
 }
 
 fn create_config(

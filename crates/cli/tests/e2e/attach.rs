@@ -1,5 +1,6 @@
 //! `snapdisk attach`, with a socket and with the kernel's NBD client.
 
+mod deleted_snapshots;
 mod device;
 mod device_operations;
 mod environment;
