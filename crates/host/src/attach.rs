@@ -37,7 +37,7 @@ pub use self::resume::check_credentials;
 use self::resume::{SavedState, lock_interrupted_starts};
 use self::resume_deadline::ResumeDeadline;
 use crate::cluster_access::ClusterAccess;
-use crate::identity::get_host_name;
+use crate::identity::{HostIdentity, get_host_name};
 use crate::process::create_device_command;
 use crate::process::inheritance::{Inheritance, replace_program};
 use crate::process::signals::PendingSignals;
@@ -59,6 +59,7 @@ pub struct AttachOptions {
     pub overlay_dir: Option<PathBuf>,
     pub socket: Option<PathBuf>,
     pub force: bool,
+    pub host: HostIdentity,
     pub server: Vec<String>,
     pub stall_timeout: Duration,
     pub write_buffer: u32,
@@ -87,6 +88,14 @@ impl std::fmt::Display for ClusterUnavailable {
         formatter.write_str("the cluster is unavailable")
     }
 }
+
+/// An error after which the same command succeeds once the attachment of a dead host has expired.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{0}. It is from an earlier boot of this host, or from the host that this one was cloned from: \
+     wait for its expiry, or always attach with --host-id"
+)]
+pub struct AttachedByOtherBoot(GatewayError);
 
 fn classify_start_error(error: anyhow::Error) -> anyhow::Error {
     let is_retryable = error.downcast_ref().is_some_and(ApiError::is_retryable)
@@ -558,7 +567,11 @@ fn create_config(
             .then(|| Arc::new(ApiDiscovery(options.clone())) as _),
         endpoint: identify_endpoint(arguments.socket.as_deref()),
         is_forced: arguments.force,
-        dead_attachments: arguments.records.find_dead_attachments(&target, arguments.force),
+        dead_attachments: arguments.records.find_dead_attachments(
+            &target,
+            &arguments.host,
+            arguments.force,
+        ),
         busy_poll_duration: arguments.busy_poll,
         write_buffer_bytes: arguments.write_buffer,
         stall_timeout: arguments.stall_timeout,
@@ -574,8 +587,17 @@ async fn start_gateway(
 ) -> Result<NbdGateway> {
     let gateway =
         NbdGateway::start(create_runtime(), options.create_network()?, config, mode).await;
+    if let Err(error) = &gateway
+        && arguments.records.is_refusal_for_other_boot(
+            &arguments.target.to_string(),
+            &arguments.host,
+            error,
+        )
+    {
+        return Err(AttachedByOtherBoot(error.clone()).into());
+    }
     let gateway = gateway.with_context(|| format!("cannot attach {}", arguments.target))?;
-    arguments.records.save_record(&gateway);
+    arguments.records.save_record(&gateway, &arguments.host);
     Ok(gateway)
 }
 

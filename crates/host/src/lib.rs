@@ -18,7 +18,7 @@ mod status;
 mod target;
 
 pub use cluster_access::ClusterAccess;
-pub use identity::get_host_name;
+pub use identity::{HostIdentity, get_host_name};
 pub use record::RecordDirectory;
 pub use state::{STATE_VERSION, StateRoot};
 pub use target::VolumeOrSnapshot;

@@ -7,7 +7,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use snapdisk_attach::NbdGateway;
+use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway};
 use snapdisk_format::{AttachmentId, VolumeId};
 use snapdisk_protocol::gateway::Export;
 
@@ -22,6 +22,9 @@ pub struct AttachmentRecord {
     pub volume: VolumeId,
     pub attachment: AttachmentId,
     pub host: HostIdentity,
+    /// The gateway's name in refusals. It is empty in a record of the previous release.
+    #[serde(default)]
+    pub holder: String,
 }
 
 #[derive(Clone)]
@@ -73,27 +76,47 @@ impl RecordDirectory {
         paths.filter_map(|path| read_json_file(&path)).collect()
     }
 
-    /// Returns this host's attachments of `target` from earlier boots and, with `is_forced`, from
-    /// the current one.
-    pub fn find_dead_attachments(&self, target: &str, is_forced: bool) -> Vec<AttachmentId> {
-        let host = HostIdentity::read_current();
-        let is_dead = |record: &AttachmentRecord| {
-            host.is_later_boot_of(&record.host)
-                || is_forced && host.is_same_host(&record.host) && host.is_same_boot(&record.host)
-        };
-        let records = self.list_records().into_iter().filter(|record| record.target == target);
-        records.filter(is_dead).map(|record| record.attachment).collect()
+    /// Returns the recorded attachments of `target` that `host` may replace: those of its earlier
+    /// boots or, with `is_forced`, all.
+    pub fn find_dead_attachments(
+        &self,
+        target: &str,
+        host: &HostIdentity,
+        is_forced: bool,
+    ) -> Vec<AttachmentId> {
+        let mut records = self.list_records();
+        records.retain(|it| it.target == target && (is_forced || host.is_later_boot_of(&it.host)));
+        records.iter().map(|record| record.attachment).collect()
+    }
+
+    /// Reports whether `error` refuses an attach of `target` because of an attachment that another boot
+    /// has recorded here. Unless this host is a clone, that attachment will expire.
+    pub fn is_refusal_for_other_boot(
+        &self,
+        target: &str,
+        host: &HostIdentity,
+        error: &GatewayError,
+    ) -> bool {
+        let GatewayError::Rejected(message) = error else { return false };
+        // The protocol has the holder only in the refusal's message.
+        self.list_records().iter().any(|record| {
+            record.target == target
+                && host.is_other_boot(&record.host)
+                && message.contains(&format!("is attached by {}", record.holder))
+        })
     }
 
     /// Replaces the earlier records of the same volume. A failure costs only a later `--force`.
-    pub fn save_record(&self, gateway: &NbdGateway) {
+    pub fn save_record(&self, gateway: &NbdGateway, host: &HostIdentity) {
         let Export::Volume { volume, attachment } = gateway.get_export() else { return };
         let path = self.get_record_path(attachment);
-        if path.exists() {
+        // A resume can add or change the host identifier, and otherwise writes nothing.
+        let saved = read_json_file::<AttachmentRecord>(&path);
+        if saved.is_some_and(|saved| !host.has_host_id() || saved.host == *host) {
             return;
         }
-        let (target, host) = (gateway.get_config().target.clone(), HostIdentity::read_current());
-        let record = AttachmentRecord { target, volume, attachment, host };
+        let GatewayConfig { target, holder, .. } = gateway.get_config().clone();
+        let record = AttachmentRecord { target, volume, attachment, host: host.clone(), holder };
         if let Err(error) = write_durably(&self.get_path(), &path, &record) {
             let path = path.display();
             tracing::warn!(%error, "cannot write {path}, so attaching after a reboot needs --force");

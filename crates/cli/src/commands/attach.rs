@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use anyhow::Result;
 use snapdisk_attach::GatewayConfig;
 use snapdisk_attach::kernel::{DevicePath, SectorSize, protect_from_memory_reclaim};
-use snapdisk_host::STATE_VERSION;
 use snapdisk_host::attach::{AttachOptions, ReadyReport, check_credentials};
 use snapdisk_host::process::is_dry_run;
+use snapdisk_host::{HostIdentity, STATE_VERSION};
 
 use super::host::{RecordOptions, StateOptions};
 use crate::arguments::{VolumeOrSnapshot, parse_address, parse_sector_size, parse_size};
@@ -53,6 +53,9 @@ pub struct Arguments {
     /// End the volume's current attachment, whose unflushed writes may be lost, unless it can be resumed
     #[arg(long)]
     force: bool,
+    /// An identifier from outside this host's image, such as its instance id, with which it replaces its own attachment after a reboot
+    #[arg(long, env = "SNAPDISK_HOST_ID", value_name = "ID")]
+    host_id: Option<String>,
     /// NBD addresses of any of the cluster's servers [default: ask the API]
     #[arg(long, value_name = "HOST:PORT[,...]", value_delimiter = ',', value_parser = parse_address)]
     server: Vec<String>,
@@ -96,6 +99,7 @@ impl Arguments {
             overlay_dir: self.overlay_dir.clone(),
             socket: self.socket.clone(),
             force: self.force,
+            host: HostIdentity::read_current(self.host_id.as_deref()),
             server: self.server.clone(),
             stall_timeout: self.stall_timeout.into(),
             write_buffer: self.write_buffer,

@@ -18,7 +18,7 @@ async fn attach_volume(
         .await
 }
 
-/// A perfect clone has the original's records and hardware identifiers.
+/// The clone has the original's records and, by mistake, its `--host-id`.
 #[test]
 fn only_the_named_attachment_is_replaced_and_only_if_its_gateway_is_absent() {
     run_cluster(2, async |cluster| {
@@ -79,18 +79,6 @@ fn host_replaces_a_gateway_that_was_paused_before_its_power_loss() {
     });
 }
 
-/// The servers and the new gateway see the same as after a power loss and a reboot.
-#[test]
-#[should_panic(expected = "the clone replaced a live attachment")]
-fn clone_does_not_replace_a_gateway_that_is_cut_off() {
-    run_cluster(1, async |cluster| {
-        let (_gateway, _process, attachment) = start_original(cluster).await;
-        cluster.network.set_route_blocked("original", &cluster.nodes[0].name, true);
-        let result = attach_volume(cluster, "clone", vec![attachment]).await;
-        assert!(result.is_err(), "the clone replaced a live attachment");
-    });
-}
-
 /// Replaces the only server, and with it the socket of the gateway's last link.
 async fn restart_owner(cluster: &mut Cluster) {
     cluster.kill_node(0);
@@ -105,18 +93,5 @@ fn host_replaces_its_gateway_after_a_power_loss_that_includes_the_owner() {
         cluster.network.close_sockets("original");
         restart_owner(cluster).await;
         attach_volume(cluster, "rebooted", vec![attachment]).await.unwrap();
-    });
-}
-
-/// An open bug: the new owner has no connection on which the gateway's host could answer.
-#[test]
-#[should_panic(expected = "the clone replaced a live attachment")]
-fn clone_does_not_replace_a_gateway_that_is_paused_across_a_failover() {
-    run_cluster(1, async |cluster| {
-        let (_gateway, process, attachment) = start_original(cluster).await;
-        process.pause();
-        restart_owner(cluster).await;
-        let result = attach_volume(cluster, "clone", vec![attachment]).await;
-        assert!(result.is_err(), "the clone replaced a live attachment");
     });
 }

@@ -13,6 +13,8 @@ use crate::harness::{
     wait_until,
 };
 
+const RETRY_EXIT_CODE: u8 = 75;
+
 /// Returns `VOLUME DEVICE STATE` for each attachment.
 async fn list_attachments(guest: &Guest) -> Vec<String> {
     let entries: Vec<Value> =
@@ -72,47 +74,108 @@ async fn dead_device_is_freed_without_touching_the_mount_of_another_host() {
     assert!(elsewhere.process.terminate().await.success());
 }
 
-/// Removes what a power failure removes, and gives the guest a new boot and this hardware. The
-/// records stay, as they do on the host's disk and in an image of it.
-async fn simulate_boot(guest: &Guest, product_uuid: &str) {
+/// Gives the guest a new boot. Its hardware identifier is always the same, as in a perfect clone.
+async fn change_boot_id(guest: &Guest) {
     guest
-        .run_script(&format!(
-            "snapdisk host free --all --force --record-dir absent
-            rm -rf /run/snapdisk $SNAPDISK_RECORD_DIR/status
-            if mountpoint -q mount; then umount mount; fi
-            boot_id=$(mktemp); cat /proc/sys/kernel/random/uuid >$boot_id
+        .run_script(
+            "boot_id=$(mktemp); cat /proc/sys/kernel/random/uuid >$boot_id
             mount --no-mtab --bind $boot_id /proc/sys/kernel/random/boot_id
             class=$(mktemp -d); mkdir -p $class/dmi/id $class/block
-            echo {product_uuid} >$class/dmi/id/product_uuid
-            mount --no-mtab --bind /sys/class/block $class/block; mount --no-mtab --rbind $class /sys/class"
-        ))
+            echo constant >$class/dmi/id/product_uuid
+            mount --no-mtab --bind /sys/class/block $class/block; mount --no-mtab --rbind $class /sys/class",
+        )
         .await;
+}
+
+/// Removes what a power failure removes. The records stay, as they do on the host's disk and in an
+/// image of it.
+async fn simulate_boot(guest: &Guest) {
+    guest
+        .run_script(
+            "snapdisk host free --all --force --record-dir absent
+            rm -rf /run/snapdisk $SNAPDISK_RECORD_DIR/status
+            if mountpoint -q mount; then umount mount; fi",
+        )
+        .await;
+    change_boot_id(guest).await;
+}
+
+/// Requires that `attach work` with `options` is refused because the volume is attached.
+async fn expect_refusal(guest: &Guest, cluster: &Cluster, options: &str, expected_exit_code: u8) {
+    let address = &cluster.servers[0].nbd_address;
+    let script = format!("timeout 40 snapdisk attach work --server {address} {options}");
+    let output = guest.try_run_script(&script).await;
+    assert!(
+        output.exit_code == expected_exit_code && output.text.contains("is attached by"),
+        "{output:?}"
+    );
 }
 
 #[tokio::test]
 async fn rebooted_host_replaces_its_own_attachment_but_a_clone_does_not() {
     let guest = Guest::boot().await;
     let cluster = start_cluster(1, "").await;
-    let attach = format!("snapdisk attach work --server {}", cluster.servers[0].nbd_address);
-    simulate_boot(&guest, "original").await;
-    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
+    let arguments = "work --host-id original";
+    simulate_boot(&guest).await;
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
     gateway.format_and_mount().await;
     guest.run_script("echo saved >mount/file; sync").await;
     kill_gateway(&guest, &gateway).await;
 
-    simulate_boot(&guest, "clone").await;
-    expect_failure(&guest, &attach, "is attached by").await;
-    simulate_boot(&guest, "original").await;
+    // The servers get no packet from the original, as if it were cut off.
+    simulate_boot(&guest).await;
+    for options in ["", "--host-id clone"] {
+        expect_refusal(&guest, &cluster, options, RETRY_EXIT_CODE).await;
+    }
+    simulate_boot(&guest).await;
     assert_eq!(list_attachments(&guest).await, ["work - lost"]);
-    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
     gateway.check_and_remount().await;
     assert_eq!(guest.run_script("cat mount/file").await, "saved\n");
 
     // Another host has attached during the reboot, and its gateway is absent too.
     kill_gateway(&guest, &gateway).await;
-    simulate_boot(&guest, "original").await;
+    simulate_boot(&guest).await;
     attach_volume(&cluster, "work --socket s --force").await.process.kill();
-    expect_failure(&guest, &attach, "is attached by").await;
+    expect_refusal(&guest, &cluster, "--host-id original", 1).await;
+}
+
+#[tokio::test]
+async fn clone_does_not_replace_a_gateway_that_is_paused_across_a_failover() {
+    let guest = Guest::boot().await;
+    let mut cluster = start_cluster(1, "").await;
+    change_boot_id(&guest).await;
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
+    gateway.format_and_mount().await;
+    guest.run_script("echo unsynced >mount/file; kill -STOP $(<gateway.pid)").await;
+    cluster.servers[0].process.kill();
+    cluster.servers[0].restart().await;
+
+    change_boot_id(&guest).await;
+    expect_refusal(&guest, &cluster, "--state-dir clone", RETRY_EXIT_CODE).await;
+    guest.run_script("kill -CONT $(<gateway.pid)").await;
+    gateway.check_and_remount().await;
+    assert_eq!(guest.run_script("cat mount/file").await, "unsynced\n");
+}
+
+/// The loop is that of the packaged unit.
+#[tokio::test]
+async fn rebooted_host_without_a_host_id_attaches_after_the_expiry() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "attachment_timeout = '15s'").await;
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
+    kill_gateway(&guest, &gateway).await;
+    simulate_boot(&guest).await;
+    let script = format!(
+        r#"printf '%s\n' '#!/bin/bash' \
+            'until snapdisk "$@"; do [[ $? == {RETRY_EXIT_CODE} ]] || exit 1; sleep 2; done' >program
+        chmod +x program"#
+    );
+    guest.run_script(&script).await;
+    let address = &cluster.servers[0].nbd_address;
+    let gateway =
+        GuestGateway::attach_with_program(&guest, "./program", "unit", address, "work").await;
+    gateway.format_and_mount().await;
 }
 
 #[tokio::test]
