@@ -1,5 +1,7 @@
 # A clone of a host replaced a paused gateway
 
+Superseded by [A rebooted host proves its identity with an option](host-id.md).
+
 ## How it showed
 An independent test of the gateway, by a model, cloned a host with its hardware identifiers and paused the original's gateway. The clone attached without
 `--force`, and the original lost its attachment.

@@ -11,6 +11,8 @@ Only the chosen options were built. The others were rejected on paper, and nothi
 
 ## Recognizing an earlier boot
 
+Superseded by [A rebooted host proves its identity with an option](host-id.md).
+
 | Option | Fault |
 |---|---|
 | The host's name and `/etc/machine-id` in the manifest, with the boot's identifier | Two hosts from one image have the same name and identifier, and different boots. Each would displace the other. |
