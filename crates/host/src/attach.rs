@@ -460,7 +460,8 @@ async fn attach_gateway(
     // After a second signal or a timeout, the next `attach` must replace a possible attachment.
     let is_outcome_unknown = is_requested.load(Ordering::Relaxed)
         && result.as_ref().is_err_and(|error| {
-            matches!(error.downcast_ref(), None | Some(GatewayError::AttachTimeout { .. }))
+            !error.is::<AttachedByOtherBoot>()
+                && matches!(error.downcast_ref(), None | Some(GatewayError::AttachTimeout { .. }))
         });
     state.record.starting_attachment.take_if(|_| !is_outcome_unknown);
     let mut gateway = result.map_err(classify_start_error)?;

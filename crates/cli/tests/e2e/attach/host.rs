@@ -127,6 +127,7 @@ async fn rebooted_host_replaces_its_own_attachment_but_a_clone_does_not() {
     for options in ["", "--host-id clone"] {
         expect_refusal(&guest, &cluster, options, RETRY_EXIT_CODE).await;
     }
+    assert_eq!(guest.run_script("ls /run/snapdisk").await, "", "a refusal has left a state");
     simulate_boot(&guest).await;
     assert_eq!(list_attachments(&guest).await, ["work - lost"]);
     let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
