@@ -4,6 +4,7 @@
 //! length as a little-endian 32-bit integer. The metadata comes last because block checksums
 //! cover their offsets.
 
+mod gateway_position;
 pub mod replication;
 
 use std::collections::BTreeMap;
@@ -11,12 +12,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use self::replication::{ReplicaMember, ReplicaSet, Replication, Tail};
 use crate::block::{MAX_STORED_BLOCK_LENGTH, ObjectBuilder, VerifiedBlock};
 use crate::envelope::{self, Record};
-use crate::manifest::GatewayPosition;
+use crate::manifest::{GatewayPosition, WriteHash};
 use crate::{
     BlockIndex, DecodeError, EntryNumber, Epoch, Location, LogId, ObjectId, SegmentId, VolumeId,
     WriteSequence, keys,
@@ -142,6 +144,8 @@ pub struct BatchRecord {
     /// The last write before this batch.
     pub previous_sequence: WriteSequence,
     pub last_sequence: WriteSequence,
+    /// Its hash follows the other fields of the [`EntryMetadata`].
+    #[serde(with = "gateway_position")]
     pub gateway_position: Option<GatewayPosition>,
     pub layout: BatchLayout,
 }
@@ -233,9 +237,13 @@ impl EntrySummary {
 impl EntryMetadata {
     /// Appends the metadata to the blocks in `builder`, and returns the whole entry.
     pub fn finish_entry(&self, mut builder: ObjectBuilder) -> Bytes {
-        let body = match self.summaries.is_empty() {
-            true => postcard::to_stdvec(self),
-            false => postcard::to_stdvec(&(self, &self.summaries)),
+        let positions = self.iterate_all_batches().filter_map(|batch| batch.gateway_position);
+        let hashes: Vec<_> = positions.map(|position| position.write_hash).collect();
+        let body = match (self.summaries.is_empty(), hashes.iter().all(Option::is_none)) {
+            (true, true) => postcard::to_stdvec(self),
+            (false, true) => postcard::to_stdvec(&(self, &self.summaries)),
+            // A server of format version 3 ignores the bytes after the summaries.
+            (_, false) => postcard::to_stdvec(&(self, &self.summaries, hashes)),
         };
         let body = body.expect("metadata has no fallible field");
         let frame = envelope::encode_frame(
@@ -260,16 +268,31 @@ impl EntryMetadata {
             .checked_sub(frame_length)
             .ok_or(create_error(frame_length + TRAILER_LENGTH))?;
         let body = envelope::decode_frame(METADATA_MAGIC, key, &body[start..])?;
-        let (mut metadata, summaries): (Self, _) =
+        let (mut metadata, mut remainder): (Self, _) =
             postcard::take_from_bytes(body).map_err(DecodeError::from_cause)?;
-        if !summaries.is_empty() {
-            metadata.summaries =
-                postcard::from_bytes(summaries).map_err(DecodeError::from_cause)?;
+        metadata.summaries = take_optional_list(&mut remainder)?;
+        let hashes: Vec<Option<WriteHash>> = take_optional_list(&mut remainder)?;
+        let indexed_batches = metadata.index.iter_mut().flat_map(|(_, batches)| batches);
+        let batches = metadata.batches.iter_mut().chain(indexed_batches);
+        for (position, hash) in batches.filter_map(|it| it.gateway_position.as_mut()).zip(hashes) {
+            position.write_hash = hash;
         }
-        let indexed_batches = metadata.index.iter().flat_map(|(_, batches)| batches);
-        check_layouts(metadata.batches.iter().chain(indexed_batches).map(|batch| &batch.layout))?;
+        check_layouts(metadata.iterate_all_batches().map(|batch| &batch.layout))?;
         Ok(metadata)
     }
+
+    fn iterate_all_batches(&self) -> impl Iterator<Item = &BatchRecord> {
+        self.batches.iter().chain(self.index.iter().flat_map(|(_, batches)| batches))
+    }
+}
+
+/// Decodes a list and advances `bytes` past it. Empty `bytes` stand for an empty list.
+fn take_optional_list<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<Vec<T>, DecodeError> {
+    let mut list = Vec::new();
+    if !bytes.is_empty() {
+        (list, *bytes) = postcard::take_from_bytes(bytes).map_err(DecodeError::from_cause)?;
+    }
+    Ok(list)
 }
 
 /// Verifies the metadata and all blocks of entry `number`, whose whole content is `bytes`.

@@ -9,7 +9,7 @@ mod snapshot;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::attachment::{Attachment, EndpointId, GatewayPosition, LatestAttachment};
+pub use self::attachment::{Attachment, EndpointId, GatewayPosition, LatestAttachment, WriteHash};
 pub use self::owner::{ClientConnection, Incarnation, ReplaySource};
 pub use self::request_result::RequestResult;
 pub use self::sector_size::{InvalidSectorSize, SectorSize, SectorSizeRecord};

@@ -10,7 +10,7 @@ use snapdisk_block::{
     BlockDevice, Completion, DeviceInfo, MAX_DATA_RANGES_QUERY_BYTES, Query, QueryKind, Write,
     WriteBuffer, WriteSubmission,
 };
-use snapdisk_protocol::gateway::{Command, FrameWriter, Progress, QueryId};
+use snapdisk_protocol::gateway::{Command, FrameWriter, Opened, Progress, QueryId};
 use snapdisk_runtime::{Runtime, Watch};
 
 use crate::config::GatewayConfig;
@@ -181,8 +181,9 @@ impl<C: Completion> QueuedDevice<C> {
     }
 
     /// See [`RequestQueue::start_link`].
-    pub(crate) fn start_link(&self, progress: &Progress) -> Result<u64, GatewayError> {
-        let replayed_write_count = self.queue.update(|queue| queue.start_link(progress))?;
+    pub(crate) fn start_link(&self, opened: &Opened) -> Result<u64, GatewayError> {
+        let replayed_write_count =
+            self.queue.update(|queue| queue.start_link(&opened.progress, opened.applied_hash))?;
         let mut statistics = self.statistics.lock();
         statistics.link_count += 1;
         statistics.replayed_write_count += replayed_write_count;

@@ -23,6 +23,11 @@ pub enum GatewayError {
     WritesLost { applied: u64, durable: u64 },
     #[error("the server reported write {applied} applied and {durable} durable, of {last} sent")]
     InvalidProgress { applied: u64, durable: u64, last: u64 },
+    #[error(
+        "the volume's writes up to number {applied} are not this gateway's: this host was \
+         cloned or restored with its memory, and another copy of it has written to the volume"
+    )]
+    Diverged { applied: u64 },
     #[error("the overlay of the ephemeral attachment failed: {0}")]
     Overlay(String),
     #[error("the saved state is invalid: {0}")]
@@ -41,6 +46,7 @@ impl GatewayError {
                 | Self::SnapshotNameReused(_)
                 | Self::WritesLost { .. }
                 | Self::InvalidProgress { .. }
+                | Self::Diverged { .. }
                 | Self::InvalidState(_)
         )
     }

@@ -7,6 +7,7 @@
 //! The `device` puts the clients' requests into the `queue`. A `link` sends them to the owner, and
 //! the `supervisor` replaces the link, with an owner that it asks the `cluster` for. The queue
 //! keeps its writes in the `write_ring`, from which another process can resume the attachment.
+//! Its `write_chain` proves to each new link that the owner has no write of a clone of this gateway.
 
 mod busy_poll;
 mod cluster;
@@ -20,6 +21,7 @@ mod queue;
 mod resume_state;
 mod statistics;
 mod supervisor;
+mod write_chain;
 mod write_ring;
 
 pub use config::{GatewayConfig, ServerDiscovery};

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use snapdisk_block::{BlockError, BlockResult, Completion, Output, Query, QueryKind};
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_protocol::gateway::{
-    Answer, Call, Command, Event, FrameReader, FrameWriter, GATEWAY_HEARTBEAT_INTERVAL, Progress,
+    Answer, Call, Command, Event, FrameReader, FrameWriter, GATEWAY_HEARTBEAT_INTERVAL, Opened,
     Refusal,
 };
 use snapdisk_runtime::{BatchLimiter, Instant, ReadHalf, Runtime, Watch};
@@ -93,14 +93,14 @@ async fn try_run_link(
     owner: &Incarnation,
     liveness: &Liveness,
 ) -> Result<Infallible, LinkError> {
-    let (progress, connection) =
-        context.cluster.call_server::<Progress>(owner, &Call::Open(context.export)).await?;
-    let replayed_write_count = context.device.start_link(&progress)?;
+    let (opened, connection) =
+        context.cluster.call_server::<Opened>(owner, &Call::Open(context.export)).await?;
+    let replayed_write_count = context.device.start_link(&opened)?;
     if replayed_write_count > 0 {
         context.runtime.mark_coverage("gateway_replay");
     }
     tracing::info!(address = owner.address, replayed_write_count, "connected to the server");
-    context.device.set_size_bytes(progress.size_bytes);
+    context.device.set_size_bytes(opened.progress.size_bytes);
     let reader = FrameReader::new(liveness.observe_reader(connection.reader));
     tokio::select! {
         biased;

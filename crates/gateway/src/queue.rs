@@ -5,6 +5,8 @@
 //!
 //! - A write completes only after an owner has applied it, and a flush only after every write
 //!   that arrived before it is durable.
+//! - A link starts only if the owner's writes have this gateway's hash. The owner then ends all
+//!   earlier links, so each write that it reports on this link is one of this gateway.
 //! - While a write has no record in the ring, neither it nor a later one completes.
 //! - On each link, writes are sent in order and without a gap, from the owner's last applied one.
 //! - On each link, no query is sent before the writes that were retained when the link opened.
@@ -16,9 +18,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use snapdisk_block::{BlockError, Completion, Output, Query, QueryKind, Write, WriteKind};
+use snapdisk_format::manifest::WriteHash;
 use snapdisk_protocol::gateway::{Command, Progress, QueryId};
 
 use crate::error::GatewayError;
+use crate::write_chain::{WriteChain, WriteDigest};
 use crate::write_ring::{EMPTY_WRITE_KIND, Record, WriteRing};
 
 /// The ring releases the memory that it has not needed for this long.
@@ -75,6 +79,7 @@ struct LinkCursor {
 pub(crate) struct RequestQueue<C> {
     writes: VecDeque<RetainedWrite<C>>,
     durable: u64,
+    chain: WriteChain,
     /// The last write that any owner has applied, or that an earlier process has left.
     acknowledged: u64,
     /// The last write that an owner has reported as applied, to this process or an earlier one.
@@ -108,6 +113,7 @@ impl<C: Completion> RequestQueue<C> {
         Self {
             writes: VecDeque::new(),
             durable: 0,
+            chain: WriteChain::default(),
             acknowledged: 0,
             applied_number: 0,
             completed: 0,
@@ -134,6 +140,15 @@ impl<C: Completion> RequestQueue<C> {
         durable: u64,
         writes: Vec<(Write, Option<Record>)>,
     ) {
+        let recorded_count = writes.iter().filter(|(_, record)| record.is_some()).count();
+        let unrecorded_numbers =
+            durable + 1 + recorded_count as u64..durable + 1 + writes.len() as u64;
+        self.chain =
+            WriteChain::resume_chain(durable, ring.load_durable_hash(), unrecorded_numbers);
+        for (write, record) in &writes {
+            let payload = record.and_then(|record| ring.read_payload(record)).unwrap_or_default();
+            self.chain.append_write(WriteDigest::new(write.offset, write.kind, &payload));
+        }
         let arrival = self.tick;
         let retain = |(write, record)| RetainedWrite { write, record, completion: None, arrival };
         self.writes.extend(writes.into_iter().map(retain));
@@ -156,6 +171,7 @@ impl<C: Completion> RequestQueue<C> {
         let arrival = self.tick;
         // Before it is sent, so that no later process gives its number to another write.
         let number = self.get_last_write_number() + 1;
+        self.chain.append_write(WriteDigest::new(write.offset, write.kind, &write.payload));
         let record = self.ring.as_mut().and_then(|ring| ring.append_write(number, &write));
         if record.is_some() {
             if self.duplicated_bytes >= self.flush_threshold_bytes {
@@ -216,13 +232,18 @@ impl<C: Completion> RequestQueue<C> {
 
     /// Starts sending on a new link, whose server reported `progress`. Returns the number of
     /// completed writes that this server lacks.
-    pub fn start_link(&mut self, progress: &Progress) -> Result<u64, GatewayError> {
+    pub fn start_link(
+        &mut self,
+        progress: &Progress,
+        applied_hash: Option<WriteHash>,
+    ) -> Result<u64, GatewayError> {
         if progress.applied < self.durable {
             return Err(GatewayError::WritesLost {
                 applied: progress.applied,
                 durable: self.durable,
             });
         }
+        self.chain.verify_history(progress.applied, applied_hash)?;
         self.cursor = LinkCursor {
             write_number: progress.applied,
             replay_end: Some(self.get_last_write_number()),
@@ -258,7 +279,8 @@ impl<C: Completion> RequestQueue<C> {
         {
             self.cursor.write_number += 1;
             let number = self.cursor.write_number;
-            let command = Command::Write { number, offset: write.offset, kind: write.kind };
+            let hash = Some(self.chain.get_hash(number));
+            let command = Command::Write { number, offset: write.offset, kind: write.kind, hash };
             let payload = match (&self.ring, *record) {
                 (Some(ring), Some(record))
                     if write.payload.is_empty() && write.kind == WriteKind::Data =>
@@ -302,7 +324,7 @@ impl<C: Completion> RequestQueue<C> {
             }
         }
         self.cursor.applied_number = applied;
-        // The backlog of an earlier link to the same server can overtake this link.
+        // On a server of format version 3, the backlog of an earlier link can overtake this link.
         self.cursor.write_number = self.cursor.write_number.max(applied);
         for (previous, current) in [(self.acknowledged, applied), (self.durable, durable)] {
             if current > previous {
@@ -326,10 +348,11 @@ impl<C: Completion> RequestQueue<C> {
         if durable > self.durable {
             let durable_count = (durable - self.durable) as usize;
             (self.durable, self.buffer_full_since) = (durable, None);
+            self.chain.free_writes(durable);
             if let Some(ring) = &mut self.ring {
                 let first_retained =
                     self.writes.range(durable_count..).find_map(|write| write.record);
-                ring.free_writes(durable, first_retained);
+                ring.free_writes(durable, self.chain.find_verifiable_hash(durable), first_retained);
             }
             self.writes.drain(..durable_count).for_each(|write| complete_request(write.completion));
             self.completed = self.completed.max(durable);
@@ -367,6 +390,7 @@ impl<C: Completion> RequestQueue<C> {
             self.duplicated_bytes -= write.payload.len();
         }
         (write.offset, write.kind, write.payload) = (0, EMPTY_WRITE_KIND, Bytes::new());
+        self.chain.replace_write(number, WriteDigest::new(0, EMPTY_WRITE_KIND, &[]));
         let index = self.flushes.partition_point(|flush| flush.write_number < number);
         if write.is_fua {
             // Its flush was queued with it, and so precedes any other of this number.

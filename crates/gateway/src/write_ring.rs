@@ -11,10 +11,12 @@ use std::io;
 use bytes::{Buf, BufMut, Bytes};
 use crc_fast::CrcAlgorithm;
 use snapdisk_block::{Write, WriteKind};
+use snapdisk_format::manifest::WriteHash;
 
 use self::paged_memory::PagedMemory;
 pub use self::paged_memory::SharedMemory;
 use crate::error::GatewayError;
+use crate::write_chain::WRITE_HASH_BITS;
 
 const RECORD_HEADER_BYTES: usize = 32;
 /// This byte of a record's header is 0 in the checksum, and is set when the write fails.
@@ -27,6 +29,7 @@ const OVERSIZE_BYTES: u64 = 33 << 20;
 const PAGE_BYTES: u64 = 256 << 10;
 /// The low bits of a field are the checksum of its value.
 const FIELD_CHECKSUM_BITS: u32 = 16;
+const _: () = assert!(WRITE_HASH_BITS + FIELD_CHECKSUM_BITS <= u64::BITS);
 
 /// The discriminant is the offset.
 #[derive(Clone, Copy, Debug)]
@@ -43,8 +46,8 @@ enum Field {
     FirstUnrecordedNumber = 40,
     /// The last write that an owner has reported as applied. No later one has completed.
     AppliedNumber = 48,
-    /// `AppliedNumber` is valid only if this equals `LastNumber`. An earlier release updates neither.
-    LastNumberCopy = 56,
+    /// The hash of the write `DurableNumber`, or an invalid word if it is unknown.
+    DurableHash = 56,
 }
 
 /// The location of a write in the ring.
@@ -106,6 +109,7 @@ impl WriteRing {
         for field in [LastNumber, DurableNumber, StartPosition, IsDetaching, UnrecordedNumber] {
             self.store_field(field, 0);
         }
+        self.store_durable_hash(Some(WriteHash::default()));
     }
 
     /// Fails unless the memory has every write that may have completed and is not durable, intact.
@@ -153,19 +157,22 @@ impl WriteRing {
         self.unrecorded_numbers = (last_recorded + 1..=last).collect();
         let last_unrecorded = self.unrecorded_numbers.back().copied();
         self.store_field(Field::UnrecordedNumber, last_unrecorded.unwrap_or(0));
-        self.free_writes(durable, first_retained);
+        self.free_records(durable, first_retained);
         let unrecorded_count = last - last_recorded;
         Ok(Recovered { durable, writes, unrecorded_count, is_detaching })
     }
 
     /// Returns the last write that may have completed, of the recovered ones up to `last`.
     pub fn recover_applied_number(&mut self, last: u64) -> u64 {
-        let is_valid = self.load_field(Field::LastNumberCopy) == Ok(last);
-        let applied =
-            self.load_field(Field::AppliedNumber).ok().filter(|_| is_valid).unwrap_or(last);
+        let applied = self.load_field(Field::AppliedNumber).unwrap_or(last);
         self.record_applied_number(applied);
-        self.store_field(Field::LastNumberCopy, last);
         applied
+    }
+
+    /// Returns `None` in the memory of a gateway of format version 3, which computes no hashes.
+    pub fn load_durable_hash(&self) -> Option<WriteHash> {
+        let word = self.memory.load_header_word(Field::DurableHash as u64);
+        Some(WriteHash(word >> FIELD_CHECKSUM_BITS)).filter(|&hash| self.encode_hash(hash) == word)
     }
 
     /// Call it before any write up to `applied` completes.
@@ -183,7 +190,6 @@ impl WriteRing {
             self.store_field(Field::UnrecordedNumber, number);
         }
         self.store_field(Field::LastNumber, number);
-        self.store_field(Field::LastNumberCopy, number);
         if let Err(error) = &result
             && !std::mem::replace(&mut self.has_reported_exhaustion, true)
         {
@@ -193,8 +199,20 @@ impl WriteRing {
     }
 
     /// Frees the writes up to `durable`. `first_retained` is the first record after them.
-    pub fn free_writes(&mut self, durable: u64, first_retained: Option<Record>) {
+    pub fn free_writes(
+        &mut self,
+        durable: u64,
+        durable_hash: Option<WriteHash>,
+        first_retained: Option<Record>,
+    ) {
+        // A kill between two of these stores must not leave a number with another write's hash.
+        self.store_durable_hash(None);
         self.store_field(Field::DurableNumber, durable);
+        self.store_durable_hash(durable_hash);
+        self.free_records(durable, first_retained);
+    }
+
+    fn free_records(&mut self, durable: u64, first_retained: Option<Record>) {
         while self.unrecorded_numbers.pop_front_if(|number| *number <= durable).is_some() {}
         self.store_field(
             Field::FirstUnrecordedNumber,
@@ -288,6 +306,17 @@ impl WriteRing {
         let word = value << FIELD_CHECKSUM_BITS;
         // The lowest bit makes zeroed memory invalid.
         word | u64::from(self.compute_checksum(&(word | field as u64).to_le_bytes()) as u16) | 1
+    }
+
+    /// A gateway of format version 3 keeps an ordinary field in this word, whose lowest bit is set.
+    /// So a hash clears that bit, and sets the next one to make zeroed memory invalid.
+    fn encode_hash(&self, hash: WriteHash) -> u64 {
+        self.encode_field(Field::DurableHash, hash.0) & !0b01 | 0b10
+    }
+
+    fn store_durable_hash(&mut self, hash: Option<WriteHash>) {
+        let word = hash.map_or(0, |hash| self.encode_hash(hash));
+        self.memory.store_header_word(Field::DurableHash as u64, word);
     }
 
     fn store_field(&mut self, field: Field, value: u64) {

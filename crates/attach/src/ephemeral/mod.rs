@@ -58,7 +58,7 @@ async fn execute_commands(
     loop {
         let (command, payload) = device.take_command().await;
         match command {
-            Command::Write { number, offset, kind } => {
+            Command::Write { number, offset, kind, .. } => {
                 match kind {
                     WriteKind::Data => overlay.write_data(offset, payload).await?,
                     WriteKind::Zeros { length } => {

@@ -13,7 +13,14 @@ use crate::{AttachmentId, WriteSequence};
 pub struct GatewayPosition {
     pub attachment: AttachmentId,
     pub write_number: u64,
+    /// `None` before the first write, and if a gateway or a server of format version 3 has omitted it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub write_hash: Option<WriteHash>,
 }
+
+/// A gateway's hash of one write and of all earlier writes of its attachment. Servers only store it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteHash(pub u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attachment {

@@ -37,7 +37,7 @@ impl Fixture {
     fn new() -> Self {
         let queue = RequestQueue::new(FLUSH_THRESHOLD_BYTES);
         let mut fixture = Self { queue, buffer: Arc::new(Semaphore::new(BUFFER_BYTES)) };
-        fixture.queue.start_link(&create_progress(0, 0)).unwrap();
+        fixture.queue.start_link(&create_progress(0, 0), None).unwrap();
         assert_eq!(fixture.take_commands(), [Command::FinishReplay]);
         fixture
     }
@@ -76,7 +76,9 @@ fn create_progress(applied: u64, durable: u64) -> Progress {
 }
 
 fn create_write_command(number: u64) -> Command {
-    Command::Write { number, offset: number, kind: WriteKind::Data }
+    let (mut chain, kind) = (WriteChain::default(), WriteKind::Data);
+    (1..=number).for_each(|offset| chain.append_write(WriteDigest::new(offset, kind, &[])));
+    Command::Write { number, offset: number, kind, hash: Some(chain.get_hash(number)) }
 }
 
 #[test]
@@ -103,7 +105,7 @@ fn replay_precedes_reads_and_repeats_the_flush() {
     fixture.take_commands();
     fixture.apply_progress(3, 0);
 
-    assert_eq!(fixture.queue.start_link(&create_progress(1, 1)), Ok(2));
+    assert_eq!(fixture.queue.start_link(&create_progress(1, 1), None), Ok(2));
     let query = Command::Query { id: 0, query: READ };
     let writes = [2, 3].map(create_write_command);
     let expected = [writes[0], writes[1], Command::Flush, Command::FinishReplay, query];
@@ -118,7 +120,7 @@ fn owner_without_a_freed_write_is_refused() {
     let mut fixture = Fixture::new();
     fixture.push_write(10, false);
     fixture.apply_progress(1, 1);
-    let result = fixture.queue.start_link(&create_progress(0, 0));
+    let result = fixture.queue.start_link(&create_progress(0, 0), None);
     assert_eq!(result, Err(GatewayError::WritesLost { applied: 0, durable: 1 }));
 }
 
@@ -236,7 +238,7 @@ proptest! {
                         server.durable = server.applied;
                     }
                     if !matches!(step, Step::Acknowledge) {
-                        fixture.queue.start_link(&server).unwrap();
+                        fixture.queue.start_link(&server, None).unwrap();
                     }
                     fixture.apply_progress(server.applied, server.durable);
                     acknowledged = acknowledged.max(server.applied);

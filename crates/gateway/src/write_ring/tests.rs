@@ -155,7 +155,7 @@ proptest! {
                 Step::Append { .. } | Step::Free { .. } if !records.is_empty() => {
                     records.remove(0);
                     durable += 1;
-                    ring.free_writes(durable as u64, records.iter().find_map(|it| *it));
+                    ring.free_writes(durable as u64, None, records.iter().find_map(|it| *it));
                 }
                 Step::Restart => {
                     ring = memory.open_small_ring(SEED);
@@ -200,7 +200,7 @@ proptest! {
                     contents.drain(..write_count);
                     records.drain(..write_count);
                     durable += write_count as u64;
-                    ring.free_writes(durable, records.first().copied());
+                    ring.free_writes(durable, Some(WriteHash(durable)), records.first().copied());
                 }
                 Step::ReleaseMemory => ring.release_memory(),
                 Step::Restart => {
@@ -210,8 +210,11 @@ proptest! {
             }
             let after = (durable, contents.clone());
             prop_assert_eq!(&recover_image(memory.get_content())?, &after);
+            prop_assert_eq!(ring.load_durable_hash(), Some(WriteHash(durable)));
             for image in memory.0.lock().crash_images.take().unwrap() {
+                let hash = TestMemory::from_content(image.clone()).open_small_ring(SEED).load_durable_hash();
                 let recovered = recover_image(image)?;
+                prop_assert!(hash.is_none_or(|hash| hash == WriteHash(recovered.0)));
                 prop_assert!(recovered == before || recovered == after, "{recovered:?}");
             }
         }
@@ -235,7 +238,7 @@ fn allocation_follows_the_retained_bytes_of_a_ring_that_is_never_empty() {
             number += 1;
             records.push_back(append_content(&mut ring, number, &content).unwrap());
             records.drain(..records.len().saturating_sub(retained_count));
-            ring.free_writes(number - records.len() as u64, records.front().copied());
+            ring.free_writes(number - records.len() as u64, None, records.front().copied());
         }
         let max_bytes = retained_count * payload_bytes + MIB;
         assert!(memory.get_allocated_bytes() <= max_bytes.max(earlier_bytes + MIB / 4));
@@ -243,7 +246,7 @@ fn allocation_follows_the_retained_bytes_of_a_ring_that_is_never_empty() {
         ring.release_memory();
         assert!(memory.get_allocated_bytes() <= max_bytes, "payload_bytes {payload_bytes}");
     }
-    ring.free_writes(number, None);
+    ring.free_writes(number, None, None);
     ring.release_memory();
     ring.release_memory();
     assert_eq!(memory.get_allocated_bytes(), HEADER_BYTES);
@@ -256,7 +259,7 @@ fn damaged_memory_is_refused_or_yields_the_same_writes() {
     let contents = [150, 0, 70, 120].map(|length| create_content(length as u64, length));
     let records: Vec<_> =
         (1..).zip(&contents).map(|(number, it)| append_content(&mut ring, number, it)).collect();
-    ring.free_writes(1, records[1]);
+    ring.free_writes(1, None, records[1]);
     let (image, expected) = (memory.get_content(), (1, contents[1..].to_vec()));
     assert_eq!(recover_image(image.clone()), Ok(expected.clone()));
     for index in 0..image.len() {
@@ -292,25 +295,19 @@ fn uncommitted_record_never_replaces_a_write_that_found_no_memory() {
     let mut image = memory.get_content();
     image[Field::FirstUnrecordedNumber as usize..][..8].fill(0);
     assert!(recover_image(image).is_err());
-    ring.free_writes(1, record);
+    ring.free_writes(1, None, record);
     assert_eq!(recover_image(memory.get_content()), Ok((1, vec![content])));
 }
 
 #[test]
-fn applied_number_is_ignored_after_a_write_of_an_earlier_release() {
-    let memory = TestMemory::default();
-    let mut ring = memory.create_small_ring();
-    let recover_applied_number = |last| {
-        TestMemory::from_content(memory.get_content())
-            .open_small_ring(SEED)
-            .recover_applied_number(last)
-    };
-    assert_eq!(recover_applied_number(5), 5);
-    for number in 1..=2 {
-        append_content(&mut ring, number, &create_content(0, 10)).unwrap();
-    }
+fn memory_of_format_3_has_an_applied_number_and_no_hash() {
+    let mut ring = TestMemory::default().create_small_ring();
+    assert_eq!(ring.recover_applied_number(5), 5);
     ring.record_applied_number(1);
-    assert_eq!(recover_applied_number(2), 1);
-    // An earlier release has appended write 3.
-    assert_eq!(recover_applied_number(3), 3);
+    assert_eq!(ring.recover_applied_number(2), 1);
+    // That release keeps a copy of `LastNumber` in the word of the hash.
+    for last_number in 0..1 << 18 {
+        ring.store_field(Field::DurableHash, last_number);
+        assert_eq!(ring.load_durable_hash(), None);
+    }
 }

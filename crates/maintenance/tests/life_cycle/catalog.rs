@@ -123,7 +123,8 @@ fn snapshots_are_refused_during_a_replay_and_at_the_limit() {
         );
         for edit in [&snapshot, &Edit::CreateForkSource] {
             let mut replaying = manifest.clone();
-            let position = GatewayPosition { attachment: AttachmentId(1), write_number: 1 };
+            let position =
+                GatewayPosition { attachment: AttachmentId(1), write_number: 1, write_hash: None };
             replaying.attachment = Some(Attachment {
                 is_replay_pending: true,
                 ..Attachment::new(position, "h".into())

@@ -327,7 +327,7 @@ impl CompactionRouter for Host {
 pub async fn write_block(session: &Session, block: usize, value: u8) {
     let permit = session.reserve_buffer(BLOCK_SIZE as u32).await.unwrap();
     let data = WriteData::Bytes(Bytes::from(vec![value; BLOCK_SIZE]), permit);
-    let write = Write { offset: (block * BLOCK_SIZE) as u64, data, gateway_write_number: None };
+    let write = Write { offset: (block * BLOCK_SIZE) as u64, data, gateway_position: None };
     session.apply_write(write, &|| true).await.unwrap();
 }
 

@@ -101,7 +101,8 @@ mod tests {
     #[test]
     fn batch_round_trips() {
         let (reader, writer) = tokio::io::duplex(1 << 10);
-        let write = Command::Write { number: 1, offset: u64::MAX, kind: WriteKind::Data };
+        let write =
+            Command::Write { number: 1, offset: u64::MAX, kind: WriteKind::Data, hash: None };
         let frames = [(write, Bytes::from_static(b"payload")), (Command::Flush, Bytes::new())];
         let mut writer = FrameWriter::new(Box::new(writer));
         for (command, payload) in &frames {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize};
 pub use snapdisk_block::{MAX_DATA_RANGES_QUERY_BYTES, Query, QueryKind, WriteKind};
-use snapdisk_format::manifest::{Incarnation, SectorSizeRecord};
+use snapdisk_format::manifest::{Incarnation, SectorSizeRecord, WriteHash};
 use snapdisk_format::{AttachmentId, ExportToken, LogId, SnapshotId, VolumeId};
 
 pub use frame::{FrameReader, FrameWriter};
@@ -34,7 +34,8 @@ pub enum Call {
     Locate(Export),
     /// Like `Locate`, but moves the volume to the called server if its owner is still `unreachable`.
     Relocate { export: Export, unreachable: LogId },
-    /// Only for the server that `Locate` returned. Returns [`Progress`].
+    /// Only for the server that `Locate` returned. Ends the attachment's earlier link, and returns
+    /// [`Opened`].
     Open(Export),
     /// Returns `padding`, to show that large packets pass both ways. Earlier releases reject it.
     Echo { export: Export, padding: String },
@@ -92,6 +93,16 @@ pub struct Attached {
     pub is_single_writer: bool,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opened {
+    #[serde(flatten)]
+    pub progress: Progress,
+    /// The hash that arrived with the write `progress.applied`. A gateway that has computed another
+    /// one must not use the link.
+    #[serde(default)]
+    pub applied_hash: Option<WriteHash>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     #[error("the server does not own the volume")]
@@ -116,6 +127,9 @@ pub enum Command {
         number: u64,
         offset: u64,
         kind: WriteKind,
+        /// A gateway of format version 3 omits it, and such a server ignores the trailing bytes.
+        #[serde(deserialize_with = "deserialize_trailing_hash")]
+        hash: Option<WriteHash>,
     },
     /// Makes the preceding writes durable now. [`Progress::durable`] is the answer.
     Flush,
@@ -129,18 +143,18 @@ pub enum Command {
     Detach,
     /// Also sent when `exported_size_bytes` changes.
     Heartbeat {
-        /// The volume's size that the gateway's device or new clients see. Gateways of earlier
-        /// releases omit it, which reads as zero, and their servers ignore the trailing bytes.
-        #[serde(deserialize_with = "deserialize_trailing_number")]
+        /// The volume's size that the gateway's device or new clients see.
         exported_size_bytes: u64,
     },
 }
 
-fn deserialize_trailing_number<'a, D: Deserializer<'a>>(deserializer: D) -> Result<u64, D::Error> {
-    Ok(u64::deserialize(deserializer).unwrap_or_default())
-}
-
 pub type QueryId = u64;
+
+fn deserialize_trailing_hash<'a, D: Deserializer<'a>>(
+    deserializer: D,
+) -> Result<Option<WriteHash>, D::Error> {
+    Ok(Option::deserialize(deserializer).unwrap_or_default())
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Event {
@@ -182,26 +196,32 @@ pub struct Progress {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{decode_message, encode_message};
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
-    enum EarlierCommand {
-        Write,
-        Flush,
-        Query,
-        FinishReplay,
-        Detach,
-        Heartbeat,
+    enum Format3Command {
+        Write { number: u64, offset: u64, kind: WriteKind },
     }
 
     #[test]
-    fn heartbeat_is_compatible_with_earlier_releases() {
-        let message = postcard::to_io(&EarlierCommand::Heartbeat, Vec::new()).unwrap();
-        assert_eq!(
-            postcard::from_bytes(&message),
-            Ok(Command::Heartbeat { exported_size_bytes: 0 })
-        );
-        let heartbeat = Command::Heartbeat { exported_size_bytes: 1 << 40 };
-        let message = postcard::to_io(&heartbeat, Vec::new()).unwrap();
-        assert_eq!(postcard::from_bytes(&message), Ok(EarlierCommand::Heartbeat));
+    fn write_is_compatible_with_format_3() {
+        let (number, offset, kind) = (1, 2, WriteKind::Zeros { length: 3 });
+        let earlier = Format3Command::Write { number, offset, kind };
+        let message = postcard::to_io(&earlier, Vec::new()).unwrap();
+        let expected = Command::Write { number, offset, kind, hash: None };
+        assert_eq!(postcard::from_bytes(&message), Ok(expected));
+        let current = Command::Write { number, offset, kind, hash: Some(WriteHash(4)) };
+        let message = postcard::to_io(&current, Vec::new()).unwrap();
+        assert_eq!(postcard::from_bytes(&message), Ok(earlier));
+    }
+
+    #[test]
+    fn result_of_open_is_compatible_with_format_3() {
+        let progress = Progress { applied: 2, durable: 1, size_bytes: 1 << 40 };
+        let opened = Opened { progress, applied_hash: Some(WriteHash(4)) };
+        assert_eq!(decode_message::<Opened>(&encode_message(&opened)).unwrap(), opened);
+        assert_eq!(decode_message::<Progress>(&encode_message(&opened)).unwrap(), progress);
+        let expected = Opened { progress, applied_hash: None };
+        assert_eq!(decode_message::<Opened>(&encode_message(&progress)).unwrap(), expected);
     }
 }

@@ -14,15 +14,16 @@ use futures::{FutureExt, StreamExt, TryFutureExt};
 use snapdisk_block::{Operation, Output};
 use snapdisk_cluster::Cluster;
 use snapdisk_format::AttachmentId;
+use snapdisk_format::manifest::{GatewayPosition, WriteHash};
 use snapdisk_nbd::{MAX_PAYLOAD_BYTES, TransportError};
 use snapdisk_protocol::gateway::{
-    Answer, Command, Event, FrameReader, FrameWriter, GATEWAY_HEARTBEAT_INTERVAL, Progress, Query,
-    QueryId, QueryKind, Refusal, SERVER_HEARTBEAT_INTERVAL, WriteKind,
+    Answer, Command, Event, FrameReader, FrameWriter, GATEWAY_HEARTBEAT_INTERVAL, Opened, Progress,
+    Query, QueryId, QueryKind, Refusal, SERVER_HEARTBEAT_INTERVAL, WriteKind,
 };
 use snapdisk_runtime::{
     BatchLimiter, Connection, InlineTasks, Task, TimeoutError, Watch, run_with_inline_wakes,
 };
-use snapdisk_volume::volume::{DetachKind, Session, VolumeError, Write, WriteData};
+use snapdisk_volume::volume::{Session, VolumeError, Write, WriteData};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
 use super::discovery::sample_server_addresses;
@@ -147,15 +148,17 @@ pub(super) async fn serve_link(
 }
 
 /// Returns once the result may be sent: like any acknowledgement, it needs the lease.
-pub(super) async fn get_progress(export: &Export) -> Result<Progress, Refusal> {
+pub(super) async fn get_progress(export: &Export) -> Result<Opened, Refusal> {
     let numbers = export.get_session().map(Session::get_gateway_progress).unwrap_or_default();
-    // The numbers of an ended attachment are zero, which would look like lost writes.
+    // The numbers of an ended attachment are zero, which would look like lost writes. Those of a
+    // replaced link may include the writes of a clone of its gateway.
     if let Some(error) = export.wait_until_ended().now_or_never() {
         return Err(convert_volume_error(error));
     }
     export.wait_for_lease().await.map_err(convert_volume_error)?;
     let size_bytes = export.get_size_bytes();
-    Ok(Progress { applied: numbers.applied, durable: numbers.durable, size_bytes })
+    let progress = Progress { applied: numbers.applied, durable: numbers.durable, size_bytes };
+    Ok(Opened { progress, applied_hash: numbers.applied_hash })
 }
 
 impl Link {
@@ -217,7 +220,9 @@ impl Link {
             if outbox.is_progress_due {
                 progress_due_at = runtime.now() + SERVER_HEARTBEAT_INTERVAL;
                 match get_progress(&self.export).await {
-                    Ok(progress) => writer.push_frame(&Event::Progress(progress), Bytes::new()),
+                    Ok(Opened { progress, .. }) => {
+                        writer.push_frame(&Event::Progress(progress), Bytes::new())
+                    }
                     Err(refusal) => outbox.end = Some(refusal),
                 }
             }
@@ -335,8 +340,8 @@ impl Receiver<'_> {
                 self.apply_queued_writes().await?;
             }
             match command {
-                Command::Write { number, offset, kind } => {
-                    self.receive_write(number, offset, kind, payload_length).await?;
+                Command::Write { number, offset, kind, hash } => {
+                    self.receive_write(number, hash, offset, kind, payload_length).await?;
                 }
                 Command::Query { id, query } => self.start_query(id, query).await?,
                 Command::Flush => self.start_flush().await?,
@@ -348,7 +353,7 @@ impl Receiver<'_> {
                 }
                 Command::Detach => {
                     let (session, attachment) = link.get_attachment()?;
-                    let detach = session.get_volume().detach(DetachKind::Clean(attachment));
+                    let detach = session.detach_gateway(attachment);
                     Box::pin(detach).await.map_err(convert_volume_error)?;
                     return Err(Refusal::AttachmentEnded.into());
                 }
@@ -368,13 +373,14 @@ impl Receiver<'_> {
 
     async fn receive_write(
         &mut self,
-        number: u64,
+        write_number: u64,
+        write_hash: Option<WriteHash>,
         offset: u64,
         kind: WriteKind,
         payload_length: u32,
     ) -> Result<(), Stop> {
         let link = self.link;
-        let (session, _) = link.get_attachment()?;
+        let (session, attachment) = link.get_attachment()?;
         if !self.is_replaying {
             // The sender's heartbeats continue during the delay.
             let export = &self.link.export;
@@ -398,7 +404,8 @@ impl Receiver<'_> {
             }
             WriteKind::Zeros { length } => (WriteData::Zeros(length.into()), Some(reservation)),
         };
-        let write = Write { offset, data, gateway_write_number: Some(number) };
+        let gateway_position = Some(GatewayPosition { attachment, write_number, write_hash });
+        let write = Write { offset, data, gateway_position };
         let prefetch = self.is_replaying.then(|| self.start_prefetch(&write)).flatten();
         let is_ready = prefetch.is_none() && self.queued_writes.is_empty();
         self.queued_writes.push_back(QueuedWrite { write, _reservation, prefetch });
@@ -446,7 +453,8 @@ impl Receiver<'_> {
     async fn apply_next_writes(&mut self) -> Result<(), Stop> {
         let mut next = self.queued_writes.pop_front();
         while let Some(QueuedWrite { write, .. }) = next {
-            let number = write.gateway_write_number.expect("a gateway numbers every write");
+            let number =
+                write.gateway_position.expect("a gateway numbers every write").write_number;
             // The number rules out an abandoned write, so there is no precondition.
             self.link.export.apply_write(write, &|| true).await.map_err(|error| match error {
                 VolumeError::Object(error) if error.is_damage() => {

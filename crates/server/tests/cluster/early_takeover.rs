@@ -141,7 +141,8 @@ fn attachment_without_an_owner_outlasts_the_earlier_lease() {
     run_cluster(1, async |cluster| {
         let Cluster { runtime, store, .. } = &*cluster;
         let id = cluster.create_volume("v0").await.id;
-        let position = GatewayPosition { attachment: AttachmentId(1), write_number: 0 };
+        let position =
+            GatewayPosition { attachment: AttachmentId(1), write_number: 0, write_hash: None };
         let attachment = Attachment::new(position, "host".into());
         let attachment = Attachment { earlier_lease_milliseconds: 1000, ..attachment };
         for (attachment, expected_seconds) in [(Some(attachment), 0), (None, 1)] {

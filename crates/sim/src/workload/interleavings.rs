@@ -2,6 +2,7 @@
 //!
 //! A round returns `None` if a call or a connection fails. The store monitor checks its DELETEs.
 
+mod cloned_gateways;
 mod gateway;
 mod lost_objects;
 mod pauses;
@@ -86,6 +87,7 @@ pub enum Interleaving {
     FullGatewayMemory,
     DetachBeforeReplay,
     CorruptLoggedBlock,
+    ClonedGateway,
 }
 
 impl Interleaving {
@@ -107,10 +109,11 @@ impl Interleaving {
         Self::LostReplayedEntry,
     ];
     /// These cost more time, and leave no damage, so they come first.
-    const RARE: [Self; 19] = [
+    const RARE: [Self; 20] = [
         Self::DuplicateAfterLostName,
         Self::FullGatewayMemory,
         Self::DetachBeforeReplay,
+        Self::ClonedGateway,
         Self::CorruptLoggedBlock,
         Self::LostIdleManifest,
         Self::LostPinAndCopy,
@@ -215,6 +218,7 @@ impl Workload {
             Interleaving::LostMemberEntry => round.lose_member_entry().await,
             Interleaving::LostEarlierEntry => round.lose_earlier_entry().await,
             Interleaving::FullGatewayMemory => round.resume_after_full_memory().await,
+            Interleaving::ClonedGateway => round.clone_gateway().await,
             Interleaving::DetachBeforeReplay => round.detach_before_replay().await,
             Interleaving::CorruptLoggedBlock => round.corrupt_logged_block().await,
         }

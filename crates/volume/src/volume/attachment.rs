@@ -45,8 +45,8 @@ impl Displacement {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DetachKind {
-    /// By the gateway itself, once the volume has all its writes.
-    Clean(AttachmentId),
+    /// By the gateway itself on its latest link, once the volume has all its writes.
+    Clean { attachment: AttachmentId, link_number: u64 },
     /// Ends this attachment, whose gateway may hold writes that the volume lacks.
     Forced(AttachmentId),
     /// Like `Forced`, unless the request has been refused. The request is recorded.
@@ -93,7 +93,7 @@ impl Volume {
             {
                 return Err(VolumeError::AlreadyRefused);
             }
-            let position = GatewayPosition { attachment: id, write_number: 0 };
+            let position = GatewayPosition { attachment: id, write_number: 0, write_hash: None };
             volume
                 .replace_attachment(
                     check,
@@ -107,20 +107,23 @@ impl Volume {
 
     /// Ends an attachment. Fails with [`VolumeError::AttachmentEnded`] if it is not the current one.
     pub async fn detach(&self, kind: DetachKind) -> Result<(), VolumeError> {
-        let (DetachKind::Clean(id) | DetachKind::Forced(id) | DetachKind::Requested(id, ..)) = kind;
+        let (DetachKind::Clean { attachment: id, .. }
+        | DetachKind::Forced(id)
+        | DetachKind::Requested(id, ..)) = kind;
         self.run_serialized(async move |volume| {
             if !volume.is_attached(id) {
                 return Err(VolumeError::AttachmentEnded);
             }
             let check = |state: &State| match kind {
-                DetachKind::Clean(_) if state.is_replay_pending() => {
+                DetachKind::Clean { .. } if state.is_replay_pending() => {
                     Err(VolumeError::ReplayPending)
                 }
+                DetachKind::Clean { link_number, .. } => state.check_link(link_number),
                 DetachKind::Requested(_, _, displacement) if !displacement.is_permitted(state) => {
                     Err(VolumeError::InUse)
                 }
                 DetachKind::Requested(_, request_id, _) => check_not_refused(state, request_id),
-                _ => Ok(()),
+                DetachKind::Forced(_) => Ok(()),
             };
             volume.replace_attachment(check, None, kind).await
         })
@@ -184,7 +187,7 @@ impl Volume {
             let may_lose_record = !self.0.context.store.is_format_active(2);
             update_latest_attachment(manifest, ended.as_ref(), endpoint.flatten(), may_lose_record);
             manifest.token = ExportToken(self.0.context.runtime.random_u64());
-            if ended.is_some() && !matches!(detach_kind, DetachKind::Clean(_)) {
+            if ended.is_some() && !matches!(detach_kind, DetachKind::Clean { .. }) {
                 manifest.gateway_token = Some(manifest.token);
             }
             if let DetachKind::Requested(_, request_id, _) = detach_kind {
@@ -202,7 +205,7 @@ impl Volume {
         }?;
         let (volume, name) = (self.0.id, &self.get_manifest().name);
         if let Some(Attachment { position, holder, .. }) = previous {
-            let is_clean = matches!(detach_kind, DetachKind::Clean(_));
+            let is_clean = matches!(detach_kind, DetachKind::Clean { .. });
             let attachment = position.attachment;
             tracing::info!(%volume, name, %attachment, holder, is_clean, "an attachment ended");
         }

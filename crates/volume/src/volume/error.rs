@@ -17,6 +17,8 @@ pub enum VolumeError {
     TokenMismatch,
     #[error("the attachment has ended")]
     AttachmentEnded,
+    #[error("the gateway, or a clone of it, has opened a newer link")]
+    LinkReplaced,
     #[error("the volume is attached by {holder}")]
     Attached { holder: String },
     #[error("the volume is in use")]

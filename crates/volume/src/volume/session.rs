@@ -3,21 +3,18 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use snapdisk_format::manifest::{ClientConnection, GatewayPosition, IoLimits};
+use snapdisk_format::manifest::{ClientConnection, GatewayPosition, IoLimits, WriteHash};
 use snapdisk_format::{AttachmentId, ExportToken, WriteSequence};
 
 use super::state::State;
-use super::{Volume, VolumeError};
+use super::{DetachKind, Volume, VolumeError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SessionKind {
     /// It ends when the volume's token changes. `None` stands for the token at its start.
-    Plain {
-        token: Option<ExportToken>,
-    },
-    Gateway {
-        attachment: AttachmentId,
-    },
+    Plain { token: Option<ExportToken> },
+    /// It ends with the attachment, and when the attachment's next session opens.
+    Gateway { attachment: AttachmentId },
 }
 
 /// The numbers of a gateway's last applied and last durable write.
@@ -25,6 +22,7 @@ pub enum SessionKind {
 pub struct GatewayProgress {
     pub applied: u64,
     pub durable: u64,
+    pub applied_hash: Option<WriteHash>,
 }
 
 /// Counts as a user of the volume until it is dropped.
@@ -32,6 +30,8 @@ pub struct Session {
     pub(super) volume: Volume,
     pub(super) kind: SessionKind,
     pub(super) connection_id: Option<u64>,
+    /// Only meaningful for a gateway. See [`State::check_link`].
+    link_number: u64,
     /// Changed only while the volume's state is locked.
     is_writer: AtomicBool,
 }
@@ -82,7 +82,9 @@ impl Volume {
             };
             state.add_session(kind.is_gateway());
             let (connection_id, is_writer) = (connection.map(|it| it.id), AtomicBool::new(false));
-            let session = Session { volume: self.clone(), kind, connection_id, is_writer };
+            let link_number = state.get_link_number();
+            let session =
+                Session { volume: self.clone(), kind, connection_id, link_number, is_writer };
             if let Some(connection) = connection {
                 state.connections.add_session(connection.clone());
                 if connection.has_written || state.connections.has_written(connection.id) {
@@ -207,16 +209,23 @@ impl Session {
 
     /// Returns zeros unless this is a gateway whose attachment the volume still has.
     pub fn get_gateway_progress(&self) -> GatewayProgress {
-        let get_number = |position: Option<GatewayPosition>| {
-            let own_position = position.filter(|position| {
-                self.kind == SessionKind::Gateway { attachment: position.attachment }
-            });
-            own_position.map_or(0, |position| position.write_number)
+        let is_own = |position: &GatewayPosition| {
+            self.kind == SessionKind::Gateway { attachment: position.attachment }
         };
-        self.volume.0.state.read(|state| GatewayProgress {
-            applied: get_number(state.get_applied_position().gateway),
-            durable: get_number(state.get_durable_position().gateway),
-        })
+        let [applied, durable] = self.volume.0.state.read(|state| {
+            [state.get_applied_position(), state.get_durable_position()]
+                .map(|position| position.gateway.filter(is_own))
+        });
+        GatewayProgress {
+            applied: applied.map_or(0, |position| position.write_number),
+            durable: durable.map_or(0, |position| position.write_number),
+            applied_hash: applied.and_then(|position| position.write_hash),
+        }
+    }
+
+    /// Ends `attachment` cleanly, unless a later link has replaced this session.
+    pub async fn detach_gateway(&self, attachment: AttachmentId) -> Result<(), VolumeError> {
+        self.volume.detach(DetachKind::Clean { attachment, link_number: self.link_number }).await
     }
 
     /// Records that the gateway may be running, and paused or cut off from this server. `host_probe`
@@ -233,7 +242,7 @@ impl Session {
     /// Records that the volume has every write that this gateway has acknowledged.
     pub fn finish_replay(&self) {
         self.volume.0.state.update(|state| {
-            if self.kind.is_gateway() && self.kind.check_validity(state).is_ok() {
+            if self.kind.is_gateway() && self.check_validity(state).is_ok() {
                 state.finish_replay();
             }
         });
@@ -241,7 +250,7 @@ impl Session {
 
     /// Returns the error that every further request would get.
     pub async fn wait_until_ended(&self) -> VolumeError {
-        self.volume.0.state.read_when(|state| self.kind.check_validity(state).err()).await
+        self.volume.0.state.read_when(|state| self.check_validity(state).err()).await
     }
 
     /// Returns the volume's size once it differs from `known_size_bytes`.
@@ -274,9 +283,14 @@ impl Session {
         self.volume.0.state.update_when(try_update).await
     }
 
+    fn check_validity(&self, state: &State) -> Result<(), VolumeError> {
+        self.kind.check_validity(state)?;
+        if self.kind.is_gateway() { state.check_link(self.link_number) } else { Ok(()) }
+    }
+
     /// Returns `None` while this session's requests have to wait.
     fn check_access(&self, state: &State) -> Option<Result<(), VolumeError>> {
-        let result = state.check_serving()?.and_then(|()| self.kind.check_validity(state));
+        let result = state.check_serving()?.and_then(|()| self.check_validity(state));
         (result.is_err() || !self.must_wait_for_replay(state)).then_some(result)
     }
 

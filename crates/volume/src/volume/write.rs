@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use snapdisk_format::manifest::GatewayPosition;
 use snapdisk_format::{BLOCK_SIZE, BlockIndex, WriteSequence};
 
 use super::batch::{Payload, intersect_ranges};
@@ -24,8 +25,8 @@ const MERGE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 pub struct Write {
     pub offset: u64,
     pub data: WriteData,
-    /// Required of a gateway. A write that was already applied succeeds without an effect.
-    pub gateway_write_number: Option<u64>,
+    /// Required of a gateway. Its number must follow that of the last applied write.
+    pub gateway_position: Option<GatewayPosition>,
 }
 
 impl Write {
@@ -129,7 +130,7 @@ impl Session {
         write: Write,
         precondition: &(dyn Fn() -> bool + Sync),
     ) -> Result<WriteSequence, VolumeError> {
-        let Write { offset, data, gateway_write_number } = write;
+        let Write { offset, data, gateway_position } = write;
         let (bytes, length, permit) = match data {
             WriteData::Bytes(bytes, permit) => (Some(bytes.clone()), bytes.len() as u64, permit),
             WriteData::Zeros(length) => (None, length, self.reserve_zeros(offset, length).await?),
@@ -153,9 +154,7 @@ impl Session {
         loop {
             let try_apply = |state: &mut State| {
                 state.check_range(offset, length)?;
-                if self.is_duplicate_write(state, gateway_write_number)? {
-                    return Ok(Some(state.get_applied_position().sequence));
-                }
+                self.check_writer(state, gateway_position)?;
                 let is_current = |block: &MergedBlock| block.is_current(state);
                 if merged_blocks.len() < partial_blocks.len()
                     || !merged_blocks.iter().all(is_current)
@@ -166,6 +165,7 @@ impl Session {
                     permit.take().filter(|_| precondition()).ok_or(VolumeError::Abandoned)?;
                 let payloads = iterate_payloads(&range, bytes.as_ref(), &merged_blocks);
                 state.append_write(payloads, if bytes.is_some() { length } else { 0 }, permit);
+                state.set_gateway_position(gateway_position);
                 self.count_as_writer(state);
                 state.connections.record_write(self.connection_id);
                 Ok(Some(state.get_applied_position().sequence))
@@ -210,12 +210,12 @@ impl Session {
         }
     }
 
-    /// Fails if this session may not write, or if a gateway has skipped a number.
-    fn is_duplicate_write(
+    /// Fails if this session may not write, or if a gateway has skipped or repeated a number.
+    fn check_writer(
         &self,
         state: &State,
-        received: Option<u64>,
-    ) -> Result<bool, VolumeError> {
+        position: Option<GatewayPosition>,
+    ) -> Result<(), VolumeError> {
         match (self.kind, &state.get_manifest().attachment) {
             (SessionKind::Plain { .. }, None) => {
                 if let Some(id) = self.connection_id
@@ -223,7 +223,7 @@ impl Session {
                 {
                     state.connections.check_single_writer(id)?;
                 }
-                Ok(false)
+                Ok(())
             }
             (SessionKind::Plain { .. }, Some(attachment)) => {
                 Err(VolumeError::Attached { holder: attachment.holder.clone() })
@@ -231,9 +231,9 @@ impl Session {
             (SessionKind::Gateway { .. }, _) => {
                 let applied = state.get_applied_position().gateway;
                 let expected = applied.map_or(0, |position| position.write_number) + 1;
-                match received {
-                    Some(number) if number <= expected => Ok(number < expected),
-                    _ => Err(VolumeError::WriteNumberGap { expected, received }),
+                match position.map(|position| position.write_number) {
+                    Some(number) if number == expected => Ok(()),
+                    received => Err(VolumeError::WriteNumberGap { expected, received }),
                 }
             }
         }

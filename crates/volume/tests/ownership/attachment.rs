@@ -2,6 +2,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use snapdisk_format::AttachmentId;
+use snapdisk_format::manifest::WriteHash;
 use snapdisk_volume::volume::{
     DetachKind, GatewayProgress, Session, SessionKind, UpdateKind, VolumeError,
 };
@@ -17,17 +18,52 @@ async fn attach(server: &Server) -> Result<Session, VolumeError> {
     volume.open_session(GATEWAY).await
 }
 
+/// [`try_write`] uses a write's number as its hash.
+fn create_progress(applied: u64, durable: u64) -> GatewayProgress {
+    GatewayProgress { applied, durable, applied_hash: Some(WriteHash(applied)) }
+}
+
+#[test]
+fn new_link_ends_the_reads_writes_and_detach_of_the_earlier_one() {
+    run_test(async |fixture| {
+        let earlier = attach(&fixture.start_server("a").await).await.unwrap();
+        let later = earlier.get_volume().open_session(GATEWAY).await.unwrap();
+        let expected = Some(VolumeError::LinkReplaced);
+        assert_eq!(try_write(&earlier, 0, 4096, 1, Some(1)).await.err(), expected);
+        try_write(&later, 0, 4096, 2, Some(1)).await.unwrap();
+        assert_eq!(earlier.read(0, 4096).await.err(), expected);
+        assert_eq!(earlier.detach_gateway(ATTACHMENT).await.err(), expected);
+        assert_eq!(read_block(&later, 0).await, 2);
+        later.detach_gateway(ATTACHMENT).await.unwrap();
+    });
+}
+
+#[test]
+fn manifest_keeps_the_hash_of_the_last_write() {
+    run_test(async |fixture| {
+        let server = fixture.start_server("a").await;
+        let session = attach(&server).await.unwrap();
+        try_write(&session, 0, 4096, 1, Some(1)).await.unwrap();
+        let edit = |_: &mut _| Ok::<_, Infallible>(());
+        session.get_volume().update_manifest(UpdateKind::Checkpoint, edit).await.unwrap().unwrap();
+        let session = fixture.replace_server(&server).await.open_session(VOLUME, GATEWAY).await;
+        assert_eq!(session.get_gateway_progress(), create_progress(1, 1));
+    });
+}
+
 #[test]
 fn gateway_writes_are_applied_once_and_in_order() {
     run_test(async |fixture| {
         let session = attach(&fixture.start_server("a").await).await.unwrap();
-        for (value, number) in [(1, 1), (2, 2), (1, 1)] {
+        for (value, number) in [(1, 1), (2, 2)] {
             try_write(&session, 0, 4096, value, Some(number)).await.unwrap();
         }
-        let error = try_write(&session, 0, 4096, 4, Some(4)).await.unwrap_err();
-        assert_eq!(error, VolumeError::WriteNumberGap { expected: 3, received: Some(4) });
+        for received in [Some(1), Some(2), Some(4)] {
+            let error = try_write(&session, 0, 4096, 4, received).await.unwrap_err();
+            assert_eq!(error, VolumeError::WriteNumberGap { expected: 3, received });
+        }
         assert_eq!(read_block(&session, 0).await, 2);
-        assert_eq!(session.get_gateway_progress(), GatewayProgress { applied: 2, durable: 0 });
+        assert_eq!(session.get_gateway_progress(), create_progress(2, 0));
     });
 }
 
@@ -40,7 +76,7 @@ fn snapshot_is_refused_until_the_gateway_has_replayed() {
         session.flush().await.unwrap();
         try_write(&session, 0, 4096, 2, Some(2)).await.unwrap();
         let session = fixture.replace_server(&server).await.open_session(VOLUME, GATEWAY).await;
-        assert_eq!(session.get_gateway_progress(), GatewayProgress { applied: 1, durable: 1 });
+        assert_eq!(session.get_gateway_progress(), create_progress(1, 1));
         let checkpoint = async || {
             session
                 .get_volume()
@@ -51,7 +87,7 @@ fn snapshot_is_refused_until_the_gateway_has_replayed() {
         try_write(&session, 0, 4096, 2, Some(2)).await.unwrap();
         session.finish_replay();
         assert_eq!(checkpoint().await, Ok(Ok(())));
-        assert_eq!(session.get_gateway_progress(), GatewayProgress { applied: 2, durable: 2 });
+        assert_eq!(session.get_gateway_progress(), create_progress(2, 2));
     });
 }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use snapdisk_blockmap::object_cache::{ObjectCache, ObjectCacheConfig};
 use snapdisk_emulator::{FaultConfig, FaultyStore, MemoryStore};
 use snapdisk_format::log::LogPhase;
-use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_format::manifest::{GatewayPosition, Manifest, VolumeState, WriteHash};
 use snapdisk_format::{LogId, VolumeId, WriteSequence, keys};
 use snapdisk_log::takeover::{close_log, read_log_state};
 use snapdisk_records::swap_record;
@@ -132,7 +132,13 @@ pub async fn try_write(
         Bytes::from(vec![value; length]),
         session.reserve_buffer(length as u32).await?,
     );
-    session.apply_write(Write { offset, data, gateway_write_number }, &|| true).await
+    let attachment = session.get_volume().get_manifest().attachment.clone();
+    let gateway_position =
+        attachment.zip(gateway_write_number).map(|(attachment, write_number)| {
+            let write_hash = Some(WriteHash(write_number));
+            GatewayPosition { write_number, write_hash, ..attachment.position }
+        });
+    session.apply_write(Write { offset, data, gateway_position }, &|| true).await
 }
 
 pub async fn write_block(session: &Session, block: u64, value: u8) {

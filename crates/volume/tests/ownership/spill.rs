@@ -61,8 +61,7 @@ fn damaged_map_holds_no_log_and_loses_no_write() {
         save_block(&session, 2, 3).await;
 
         let (second, session) = fixture.take_over(&first).await;
-        let zeros =
-            Write { offset: 4096, data: WriteData::Zeros(4096), gateway_write_number: None };
+        let zeros = Write { offset: 4096, data: WriteData::Zeros(4096), gateway_position: None };
         session.apply_write(zeros, &|| true).await.unwrap();
         session.flush().await.unwrap();
         try_write(&session, 100 * 4096, 2 << 20, 4, None).await.unwrap();

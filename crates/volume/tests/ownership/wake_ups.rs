@@ -58,7 +58,7 @@ fn full_buffer_starts_the_write_back_of_a_write_that_was_still_arriving() {
         let apply_late = async {
             fixture.runtime.sleep(LATENCY).await;
             let data = WriteData::Bytes(Bytes::from(vec![1; 64 << 10]), permit);
-            let write = Write { offset: 0, data, gateway_write_number: None };
+            let write = Write { offset: 0, data, gateway_position: None };
             session.apply_write(write, &|| true).await.unwrap();
         };
         let wait = fixture.runtime.timeout(LATENCY * 3, write_block(&session, 0, 2));

@@ -10,8 +10,7 @@ use snapdisk_format::manifest::Incarnation;
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_nbd::{HandshakeEvent, ServerHandshake};
 use snapdisk_protocol::gateway::{
-    Attached, Call, Command, Event, FrameReader, FrameWriter, Progress, Query, QueryKind, Refusal,
-    Resolved, WriteKind,
+    Attached, Call, Command, Event, FrameReader, FrameWriter, Opened, Refusal, Resolved, WriteKind,
 };
 use snapdisk_protocol::{Service, call_service, decode_message, dial_server, encode_message};
 use snapdisk_runtime::system::SystemNetwork;
@@ -76,13 +75,11 @@ impl Proxy {
         std::mem::take(&mut self.state.lock().discarded_bytes)
     }
 
-    /// Returns once the server has executed the write.
+    /// Returns once the server has ended the write's link, which the gateway has replaced.
     pub async fn deliver_delayed_write(&self) {
         let (mut writer, mut reader) = self.state.lock().delayed_write.take().unwrap();
-        let query = Query { kind: QueryKind::Prefetch, offset: 0, length: 1 };
-        writer.push_frame(&Command::Query { id: 0, query }, Bytes::new());
         writer.write_frames().await.unwrap();
-        while !matches!(reader.read_message().await.unwrap(), (Event::Answer { .. }, _)) {}
+        while reader.read_message::<Event>().await.is_ok() {}
     }
 
     /// Ends each of the `Drop` faults.
@@ -156,7 +153,7 @@ impl Proxy {
 
     async fn relay_link(&self, mut handshake: ServerHandshake, call: &Call) -> Result<()> {
         let address = self.state.lock().owner_address.clone();
-        let (result, server) = call_server::<Progress>(&address, call).await?;
+        let (result, server) = call_server::<Opened>(&address, call).await?;
         handshake.send_reply(ReplyType::ACK, &encode_message(&result)).await?;
         result.context("the server refused the link")?;
         let gateway = handshake.into_connection();

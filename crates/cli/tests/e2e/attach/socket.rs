@@ -1,5 +1,6 @@
 //! The gateway as an NBD server on a Unix socket.
 
+mod clones;
 mod memory;
 mod reload;
 mod sandboxes;

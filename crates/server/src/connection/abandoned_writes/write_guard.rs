@@ -371,7 +371,7 @@ impl WriteGuard {
                 let result = self.record_write(&range, pending.resend_time, confirmed_until);
                 result.inspect_err(|&cause| *failure.lock() = Some(cause)).is_ok()
             };
-            let write = Write { offset, data, gateway_write_number: None };
+            let write = Write { offset, data, gateway_position: None };
             let result = self.wait_as_writer(export.apply_write(write, &precondition)).await;
             match failure.into_inner() {
                 None => {

@@ -11,6 +11,11 @@ use snapdisk_attach::SharedMemory;
 pub(in crate::workload) struct SimulatedMemory(Arc<Mutex<Vec<u8>>>, Arc<AtomicBool>);
 
 impl SimulatedMemory {
+    /// Returns the memory of a clone of the host.
+    pub fn copy_content(&self) -> Self {
+        Self(Arc::new(Mutex::new(self.0.lock().clone())), Arc::default())
+    }
+
     /// Full memory does not grow.
     pub fn set_full(&self, is_full: bool) {
         self.1.store(is_full, Ordering::Relaxed);

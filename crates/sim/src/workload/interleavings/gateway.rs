@@ -20,7 +20,7 @@ use crate::workload::plain::ABANDON_TIMEOUT;
 /// Dropping it kills the gateway.
 pub(super) struct GatewayProcess<'a> {
     workload: &'a Workload,
-    host: String,
+    pub host: String,
     process: Process,
     pub gateway: NbdGateway,
 }
@@ -133,14 +133,22 @@ impl Round<'_> {
         name: &str,
         mode: StartMode,
     ) -> Option<GatewayProcess<'_>> {
+        self.start_gateway_on_host(format!("gateway-{name}"), name, mode).await
+    }
+
+    pub(super) async fn start_gateway_on_host(
+        &self,
+        host: String,
+        name: &str,
+        mode: StartMode,
+    ) -> Option<GatewayProcess<'_>> {
         let Self { cluster, workload, .. } = self;
-        let host = format!("gateway-{name}");
         let (process, config) =
             (cluster.start_process(&host), workload.create_gateway_config(name, &host));
         let network = cluster.network.get_host_network(&host);
         let start = NbdGateway::start(process.get_runtime(), network, config, mode);
         let gateway = match process.run_task(start).await? {
-            Err(error @ GatewayError::InvalidState(_)) => {
+            Err(error @ (GatewayError::InvalidState(_) | GatewayError::Diverged { .. })) => {
                 panic!("{host} could not resume: {error}")
             }
             result => result.ok()?,

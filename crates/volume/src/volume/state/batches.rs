@@ -7,6 +7,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use snapdisk_format::manifest::GatewayPosition;
 use snapdisk_format::{BLOCK_SIZE, BlockIndex, EntryNumber, SegmentId, WriteSequence};
 use snapdisk_log::{BatchContent, LogBatch, WritePosition};
 
@@ -104,9 +105,11 @@ impl State {
         self.written_bytes += written_bytes;
         self.applied.sequence.0 += 1;
         open.batch.set_last_sequence(self.applied.sequence);
-        if let Some(position) = &mut self.applied.gateway {
-            position.write_number += 1;
-        }
+    }
+
+    /// Records the gateway's number and hash of the write that this update has appended.
+    pub fn set_gateway_position(&mut self, position: Option<GatewayPosition>) {
+        self.applied.gateway = position;
     }
 
     /// Makes the writes up to `sequence` durable as soon as possible.

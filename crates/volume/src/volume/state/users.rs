@@ -6,6 +6,7 @@ use snapdisk_format::AttachmentId;
 use snapdisk_runtime::Instant;
 
 use super::State;
+use crate::volume::error::VolumeError;
 
 #[derive(Debug, Default)]
 pub(super) struct Users {
@@ -13,6 +14,8 @@ pub(super) struct Users {
     /// Plain sessions that have written.
     writer_count: usize,
     gateway_count: usize,
+    /// Counts the gateway sessions of this epoch. Only the last one is valid.
+    link_number: u64,
     compaction_count: usize,
     last_session_end: Instant,
     /// Or the start of the epoch or the attachment, if that is later.
@@ -77,6 +80,16 @@ impl State {
         self.users.session_count > self.users.gateway_count
     }
 
+    pub fn get_link_number(&self) -> u64 {
+        self.users.link_number
+    }
+
+    /// A gateway verifies the volume's writes only when it opens a link. So no earlier link, which
+    /// may be that of a clone, may read, write or detach afterwards.
+    pub fn check_link(&self, link_number: u64) -> Result<(), VolumeError> {
+        if link_number == self.users.link_number { Ok(()) } else { Err(VolumeError::LinkReplaced) }
+    }
+
     pub fn is_gateway_connected(&self) -> bool {
         self.users.gateway_count > 0
     }
@@ -97,6 +110,7 @@ impl State {
     pub fn add_session(&mut self, is_gateway: bool) {
         self.users.session_count += 1;
         self.users.gateway_count += usize::from(is_gateway);
+        self.users.link_number += u64::from(is_gateway);
         self.users.has_had_gateway |= is_gateway;
         self.users.host_probe.take_if(|_| is_gateway);
     }

@@ -1,0 +1,66 @@
+# A cloned gateway's fsync succeeded, and its data was never stored
+
+## Problem
+
+An independent test, by a model, cloned a QEMU guest with its memory while a gateway ran in it. Both copies had the same attachment,
+and gave their next writes the same numbers. The owner took the second write of each number for a duplicate, and reported it as
+durable. The fsync succeeded without its data in 3 of 3 clones, and `check` passed. A restore of an earlier memory image does the same.
+
+A nonce, a process identifier or a boot identifier cannot tell the copies apart, because the clone has them too. Only their writes differ.
+
+## Design
+
+1. The gateway computes a hash chain over the offset, kind and payload of its writes, and sends each write's hash with it.
+2. The owner keeps the last hash beside the last write number: in batch records, and so in replicas and tails, and in the manifest, also with a spill.
+3. `Open` ends the attachment's earlier link under the volume's lock, and returns the hash of the last applied write.
+4. A gateway that has another hash for that number, or no such write, fails with `Diverged` before it sends any command.
+
+Because of step 3, every write that the owner applies during a link comes from that link. So one comparison at `Open` covers all of the link's
+writes, flushes and reads, and its detach. The owner also no longer needs to ignore duplicates, and treats a repeated number as an error.
+`models/cloned-gateways.pml` has no error in 162,658 states, and each of its four weakened variants violates an assertion.
+
+| Option | Result |
+|---|---|
+| Return hashes in every progress event, and keep concurrent links | Not built. Each read's answer and each detach would need a hash too. |
+| The owner computes the hashes | Not built. It costs server time for each byte, and both sides would have to agree on the start of the chain after an upgrade. An opaque value lets a gateway start a chain at any write. |
+| Reuse the ring's CRC32C of the payload | This was the first plan, since it is free. But all blocks that end with their own CRC32C have the same CRC32C, and filesystem metadata has that form. So the chain uses XXH3. |
+| A failed write keeps its hash when an empty write replaces it | Not built. A clone that still has the original write would complete it, although the volume has the empty one. The gateway rehashes instead, which is safe because step 3 leaves no link that can still deliver the original. |
+| A format feature that awaits the activation | Not needed. Format version 3 ignores the bytes after a command and after an entry's summaries, and drops the hash whenever it changes the position. A missing hash is not compared, so protection starts with the first write between upgraded programs. |
+
+The write ring needs the hash of the last durable write, from which a resume recomputes the others. Its header had no free word, and a larger
+one would have moved the page table under a running gateway's reload. The hash therefore has 48 bits, and takes the word of `LastNumberCopy`,
+which only served releases before format version 3.
+
+## Cost
+
+XXH3 takes 0.14 µs for 4 KiB and 34 µs for 1 MiB of cached data, all of it in the gateway. A write command and a batch record grow by up to 8 bytes.
+
+`snapdisk bench WORKLOAD --via gateway` ran with release builds of `1360de2b` and of this change, alternately, three times each. One server, the in-memory
+emulator with 50 ms of latency, the gateways and the generator shared 4 cores of a busy host. The variation between runs exceeds any difference, so these runs
+cannot resolve a cost of a few percent.
+
+| Measure | Before | After |
+|---|---|---|
+| `reference`, 10 volumes for 15 s: commit p99, ms | 92.0, 75.2, 77.7 | 78.9, 79.0, 76.2 |
+| Its read p99, ms | 86.6, 73.2, 73.7 | 75.1, 73.7, 73.6 |
+| Its PUTs a second | 92.2, 92.4, 91.7 | 92.0, 92.6, 92.0 |
+| Its server cores | 0.15, 0.10, 0.14 | 0.15, 0.12, 0.14 |
+| `sequential-write` of 2 GiB, MiB/s | 709, 871, 904 | 949, 605, 833 |
+| Its CPU seconds of gateway and generator | 3.09, 2.73, 2.66 | 2.82, 3.30, 2.67 |
+| Its server cores | 1.04, 1.18, 1.20 | 1.12, 1.02, 1.15 |
+| `random-write`, thousands of writes a second | 68, 69, 68 | 116, 47, 94 |
+
+## Tests
+
+A QEMU guest with a kernel device was saved with `migrate`, and then ran twice. With `1360de2b`, both copies' fsyncs succeeded and one write was
+missing in 3 of 3 trials. With the chain, exactly the fsync of the stored write succeeded in all 3. The module `attach::socket::clones` and the simulator's
+round `ClonedGateway` do the same with a copy of the gateway's state.
+
+## Limits
+
+- No server can know which copy is the original. The first to write survives. Until then both are the same gateway, and replace each
+  other's links with a growing delay. Either can detach cleanly, which fails the other.
+- If a failover loses one copy's unflushed writes and the other copy links first, that one ends the replay. The first copy's flush
+  then replays or fails, but a snapshot in between lacks those writes.
+- A resume cannot recompute the hashes of writes that found the state directory full, or any hash after a kill between the two stores
+  that replace the ring's hash. It then skips the comparison for the affected retained writes only.
