@@ -10,7 +10,6 @@ pub struct ClusterStatus {
     /// In ascending order of name.
     pub servers: Vec<ServerStatus>,
     /// The active version of the stored format.
-    #[serde(default = "get_first_format_version")]
     pub format_version: u16,
     /// The NBD addresses of the servers of an older release for which an upgrade waits.
     #[serde(default)]
@@ -35,10 +34,6 @@ pub struct LostServerReport {
     pub log_count: u64,
 }
 
-fn get_first_format_version() -> u16 {
-    1
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ServerStatus {
     pub name: String,
@@ -49,7 +44,7 @@ pub struct ServerStatus {
     pub connection_count: u64,
     /// Acknowledged writes that no checkpoint covers yet.
     pub dirty_bytes: u64,
-    /// Null for a server that is unreachable, or of release 0.1.0.
+    /// Null for a server that is unreachable.
     pub replication: Option<ServerReplication>,
 }
 

@@ -6,10 +6,6 @@ use utoipa::IntoParams;
 /// The HTTP header in which a retry states the time since the call's first attempt.
 pub const REQUEST_AGE_HEADER: &str = "request-age-milliseconds";
 
-/// The HTTP header in which `/livez` returns a reading of the server's clock. An attempt that
-/// repeats it, with an age that was measured afterwards, proves for how long it was in transit.
-pub const SERVER_CLOCK_HEADER: &str = "server-clock";
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
@@ -25,6 +21,6 @@ pub const WRITE_LOSS_HEADER: &str = "write-loss";
 /// The last failover or detach in which a volume may have lost unflushed writes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct WriteLossInfo {
-    /// An opaque value for the `Write-Loss` header. It is null until an upgrade is complete.
+    /// An opaque value for the `Write-Loss` header. It is null for a missing or damaged volume.
     pub reading: Option<String>,
 }

@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use snapdisk_format::ExportToken;
 use snapdisk_format::envelope::Record;
-use snapdisk_format::export::{
-    ExportRecord, compute_provisional_token, compute_snapshot_token, get_export_record_key,
-};
+use snapdisk_format::export::{ExportRecord, compute_snapshot_token, get_export_record_key};
 use snapdisk_format::manifest::Manifest;
 use snapdisk_model::{CatalogError, RequestId, validate_name};
 use snapdisk_records::{
@@ -22,7 +20,6 @@ use crate::{find_snapshot, find_volume};
 
 /// More than the servers of a cluster, so it is reached only if some of them have crashed.
 const MAX_REGISTRATION_COUNT: usize = 4096;
-const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_millis(800);
 
@@ -50,40 +47,12 @@ impl BareName {
         Ok(Self { volume: volume.to_owned(), snapshot: snapshot.map(str::to_owned) })
     }
 
-    /// Returns the token of the content that this name denotes in `manifest`. Of a volume's two
-    /// tokens, it prefers the one in `record`.
-    pub fn find_content_token(
-        &self,
-        store: &Store,
-        manifest: &Manifest,
-        record: &StoredExportRecord,
-    ) -> Result<ExportToken, CatalogError> {
+    /// Returns the token of the content that this name denotes in `manifest`.
+    pub fn find_content_token(&self, manifest: &Manifest) -> Result<ExportToken, CatalogError> {
         if let Some(name) = &self.snapshot {
             return Ok(compute_snapshot_token(manifest.id, find_snapshot(manifest, name)?.id));
         }
-        let tokens @ [regular, provisional] =
-            [manifest.get_content_token(), compute_provisional_token(manifest)];
-        let recorded = record.as_ref().map(|it| it.content_token).filter(|it| tokens.contains(it));
-        Ok(recorded.unwrap_or(if store.is_format_active(2) { regular } else { provisional }))
-    }
-
-    /// Waits for format version 2, and replaces a provisional token that is still the volume's.
-    pub async fn replace_provisional_token(
-        &self,
-        runtime: &Runtime,
-        store: &Store,
-    ) -> Result<(), CatalogError> {
-        while !store.is_format_active(2) {
-            runtime.sleep(ACTIVATION_POLL_INTERVAL).await;
-        }
-        let stored = self.read_record(store).await?;
-        let manifest = find_volume(store, &self.volume).await?;
-        let replace = |record: &mut ExportRecord| {
-            if record.content_token == compute_provisional_token(&manifest) {
-                record.content_token = manifest.get_content_token();
-            }
-        };
-        self.edit_record(runtime, store, stored, replace).await.map(drop)
+        Ok(manifest.get_content_token())
     }
 
     /// A damaged record stands for a lost client of unknown content, so a reset replaces it.
@@ -163,12 +132,11 @@ impl BareName {
             let stored_ids = next.request_ids.clone();
             archive.check_request(&[&stored_ids], request_id).await?;
             let was_refused = next.refused_request_ids.contains(&request_id.0);
-            let result =
-                match manifest.and_then(|found| self.find_content_token(store, &found, &stored)) {
-                    Err(error @ CatalogError::NotFound(_)) if next.is_unused() => Err(error),
-                    Err(CatalogError::NotFound(_)) => Ok(None),
-                    result => Ok(Some(result?)),
-                };
+            let result = match manifest.and_then(|found| self.find_content_token(&found)) {
+                Err(error @ CatalogError::NotFound(_)) if next.is_unused() => Err(error),
+                Err(CatalogError::NotFound(_)) => Ok(None),
+                result => Ok(Some(result?)),
+            };
             if was_refused || (result.is_err() && !is_repeatable) {
                 result?;
                 return check_refused_ids(&next.refused_request_ids, &self.volume, request_id);

@@ -16,9 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
-use snapdisk_format::catalog::{
-    IndexEntry, NameRecord, PIN_COPY_FORMAT_VERSION, Pin, get_name_key,
-};
+use snapdisk_format::catalog::{IndexEntry, NameRecord, Pin, get_name_key};
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{ForkOrigin, Manifest, Snapshot, SnapshotKind, VolumeState};
 use snapdisk_format::{ExportToken, SnapshotId, VolumeId};
@@ -114,12 +112,8 @@ impl Creator {
     }
 
     /// Must be called as soon as the attempt is received.
-    pub fn create_loss_guard(
-        &self,
-        context: &RequestContext,
-        lease_duration: Duration,
-    ) -> Result<LossGuard, CatalogError> {
-        LossGuard::new(&self.runtime, &mut self.request_starts.lock(), context, lease_duration)
+    pub fn create_loss_guard(&self, context: &RequestContext) -> Result<LossGuard, CatalogError> {
+        LossGuard::new(&self.runtime, &mut self.request_starts.lock(), context)
     }
 
     pub async fn create_volume(
@@ -417,8 +411,7 @@ impl Creator {
 
 /// Creates those objects of `pin` that do not exist.
 pub async fn write_pin(store: &Store, pin: Pin) -> Result<(), ObjectError> {
-    let copy_key = store.is_format_active(PIN_COPY_FORMAT_VERSION).then(|| pin.get_copy_key());
-    let keys: Vec<_> = std::iter::once(pin.get_key()).chain(copy_key).collect();
+    let keys = [pin.get_key(), pin.get_copy_key()];
     try_join_all(keys.iter().map(|key| store.create_immutable(key, Bytes::new()))).await?;
     Ok(())
 }

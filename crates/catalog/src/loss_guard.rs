@@ -23,7 +23,7 @@ const MAX_REMEMBERED_REQUEST_COUNT: usize = 8192;
 /// A manifest has the age of its last loss as of its commit. Only the owner knows the current one.
 #[async_trait]
 pub trait WriteLossSource: Send + Sync {
-    /// A volume without an owner, or with one of an earlier release, gets a new one.
+    /// A volume without an owner gets a new one.
     async fn query_last_loss(
         &self,
         manifest: &Versioned<Manifest>,
@@ -41,12 +41,7 @@ pub struct LossGuard {
     runtime: Runtime,
     start: RequestStart,
     observed_loss: Option<ObservedLoss>,
-    /// The recipient's lease, which is assumed for an owner whose takeover may record no loss.
-    lease_duration: Duration,
     expected_token: Option<ExportToken>,
-    /// Present if a takeover may record no loss. The token of the first manifest then stands for
-    /// `expected_token`.
-    first_token: Option<OnceLock<ExportToken>>,
     /// The recipient's earlier incarnations, if it is older than the request.
     earlier_logs: Vec<LogId>,
     loss_source: Option<Box<dyn WriteLossSource>>,
@@ -99,7 +94,6 @@ impl LossGuard {
         runtime: &Runtime,
         request_starts: &mut RequestStarts,
         RequestContext { id, age, expected_token, observed_loss }: &RequestContext,
-        lease_duration: Duration,
     ) -> Result<Self, CatalogError> {
         let received_at = runtime.now();
         let start = RequestStart { received_at, age_when_received: *age };
@@ -109,8 +103,6 @@ impl LossGuard {
             expected_token: expected_token.as_deref().map(parse_token).transpose()?,
             start,
             observed_loss: *observed_loss,
-            lease_duration,
-            first_token: None,
             earlier_logs: Vec::new(),
             loss_source: None,
             last_loss: OnceLock::new(),
@@ -127,18 +119,13 @@ impl LossGuard {
         if is_older && self.observed_loss.is_none() { Self { earlier_logs, ..self } } else { self }
     }
 
-    /// For a cluster of format version 1, whose oldest servers neither record nor keep a loss.
-    pub fn with_unrecorded_losses(self, has_unrecorded_losses: bool) -> Self {
-        Self { first_token: has_unrecorded_losses.then(OnceLock::new), ..self }
-    }
-
     pub fn with_loss_source(self, source: impl WriteLossSource + 'static) -> Self {
         Self { loss_source: Some(Box::new(source)), ..self }
     }
 
     /// Returns the token that the volume must still have when the snapshot is committed, if any.
     pub fn get_expected_token(&self) -> Option<ExportToken> {
-        self.expected_token.or_else(|| self.first_token.as_ref()?.get().copied())
+        self.expected_token
     }
 
     /// Returns the loss that must still be the last one when the snapshot is committed, if any.
@@ -150,16 +137,7 @@ impl LossGuard {
         if manifest.state != VolumeState::Ready {
             return Err(create_missing_volume_error(&manifest.name));
         }
-        if let Some(first_token) = &self.first_token
-            && self.get_expected_token().is_none()
-        {
-            // Only so young a request cannot precede a takeover.
-            if self.start.get_age(self.runtime.now()) >= self.lease_duration / 2 {
-                return Err(create_loss_error(manifest));
-            }
-            first_token.get_or_init(|| manifest.token);
-        }
-        check_token(&self.runtime, manifest, self.get_expected_token())?;
+        check_token(&self.runtime, manifest, self.expected_token)?;
         if self.last_loss.get().is_none() && self.expected_token.is_none() {
             self.check_first_manifest(manifest).await?;
             self.preceding_loss.get_or_init(|| manifest.last_write_loss.get_id());

@@ -7,7 +7,7 @@
 use snapdisk_format::VolumeId;
 use snapdisk_format::catalog::IndexEntry;
 use snapdisk_format::keys::get_manifest_key;
-use snapdisk_format::manifest::{MANIFEST_REDUNDANCY_FORMAT_VERSION, Manifest, VolumeState};
+use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_model::{CatalogError, MutationError, RequestId};
 use snapdisk_records::{RequestArchive, archive_manifest_requests, swap_record};
 
@@ -57,9 +57,7 @@ impl Creator {
         request_id: RequestId,
         outcome_id: u64,
     ) -> Result<(), CatalogError> {
-        if self.is_request_keyless(request_id)
-            || !self.store.is_format_active(MANIFEST_REDUNDANCY_FORMAT_VERSION)
-        {
+        if self.is_request_keyless(request_id) {
             return Ok(());
         }
         Ok(RequestArchive { store: &self.store, scope: name }.archive_request(outcome_id).await?)

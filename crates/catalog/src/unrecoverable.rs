@@ -87,15 +87,6 @@ pub async fn discard_unreadable_writes(
     request_id: RequestId,
     name: &str,
 ) -> Result<(), CatalogError> {
-    // A server of format version 1 drops `ReplaySource::last_sequence`, which records the truncation.
-    if !store.is_format_active(2) {
-        let message = format!(
-            "the recovery of volume {name} needs format version 2, but version {} is active; \
-             upgrade or stop the outdated servers that `snapdisk status` lists",
-            store.get_format_version()
-        );
-        return Err(CatalogError::FailedPrecondition(message));
-    }
     let truncate = |mut manifest: Manifest| async move {
         manifest.add_owner_to_replay();
         for source in &manifest.replay {

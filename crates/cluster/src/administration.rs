@@ -45,10 +45,6 @@ impl VolumeRequest for DetachVolume {
     type Handler = Arc<Node>;
     type Response = ();
 
-    fn needs_upgraded_owner(&self) -> bool {
-        !self.is_forced
-    }
-
     async fn execute(self, _: &Arc<Node>, volume: &Volume) -> Result<(), OwnerError> {
         let manifest = volume.get_manifest();
         let Some(attachment) = manifest.find_attachment(self.attachment) else { return Ok(()) };
@@ -161,7 +157,7 @@ impl Administration {
         let received_at = self.node.runtime.now();
         let member = self.find_member(name).await?;
         let uptime = self.failure_detector.call_peer(&member, GetStatus).await?.uptime;
-        if uptime.is_some_and(|uptime| uptime < self.node.runtime.now() - received_at) {
+        if uptime < self.node.runtime.now() - received_at {
             return Err(create_restart_error(name));
         }
         Ok(member)

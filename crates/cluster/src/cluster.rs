@@ -22,6 +22,7 @@ use crate::drain::Drainer;
 use crate::error::{JoinError, OwnerError};
 use crate::eviction::Evictor;
 use crate::failure_detector::FailureDetector;
+use crate::format_conversion::convert_old_format;
 use crate::identity::Identity;
 use crate::load_sampling::LoadSampler;
 use crate::log_placement::LogSlot;
@@ -164,6 +165,8 @@ impl Cluster {
         let open_copy =
             || Box::pin(BucketCopy::open(runtime, store, &config.cluster, has_credentials));
         let bucket_copy = retry_rejected_step(runtime, retry_interval, open_copy).await?;
+        let convert = || Box::pin(convert_old_format(runtime, store, &record, &config.cluster));
+        retry_rejected_step(runtime, retry_interval, convert).await?;
         let earlier_logs = revoke_earlier_logs(runtime, store, &earlier_members).await;
         let (cache_config, disk) = (config.object_cache.clone(), environment.disk.clone());
         let object_cache =

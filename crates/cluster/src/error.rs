@@ -23,6 +23,12 @@ pub enum JoinError {
     )]
     DuplicateName { name: String, address: String },
     #[error(
+        "cannot join the cluster: server {name} at {address} runs a release that is too old for a \
+         rolling upgrade; stop all such servers, and start this one again to convert the bucket \
+         from format version {format_version}"
+    )]
+    UnsupportedServerRunning { name: String, address: String, format_version: u16 },
+    #[error(
         "cannot join the cluster: the bucket is a restored or cloned copy, so credentials that were \
          revoked since its backup would be valid again; choose the server that stopped \
          last, if it has kept its cache directory, or name those credentials in \

@@ -33,7 +33,7 @@ pub(crate) enum ExitEvidence {
     Confirmed,
 }
 
-/// Returns whether the recipient has evidence of the member's exit too. Needs format version 2.
+/// Returns whether the recipient has evidence of the member's exit too.
 #[derive(Serialize, Deserialize)]
 pub struct VoteOnExit(Incarnation);
 
@@ -57,7 +57,7 @@ pub(crate) struct ExitDetector<'a> {
 impl ExitDetector<'_> {
     /// Keeps an idle connection to the member, whose close reports an exit without any polling.
     pub async fn update_evidence(&self, evidence: &Watch<ExitEvidence>) -> Infallible {
-        let Node { runtime, config, store, .. } = self.node;
+        let Node { runtime, config, .. } = self.node;
         let set_evidence = |next| evidence.update(|current| *current = next);
         let mut backoff = Backoff::new(MIN_PROBE_DELAY, config.monitor_interval);
         // Otherwise a firewall would fence every incarnation of a server, with no backoff.
@@ -73,7 +73,7 @@ impl ExitDetector<'_> {
                 backoff.reset_delay();
             }
             let is_absent = result.is_err_and(|error| error.is_process_absent());
-            set_evidence(if !is_absent || !store.is_format_active(2) {
+            set_evidence(if !is_absent {
                 ExitEvidence::None
             } else if was_connected && self.collect_votes().await {
                 ExitEvidence::Confirmed

@@ -395,7 +395,7 @@ impl FailureDetector {
     ) -> Result<Versioned<LogState>, ObjectError> {
         match read_log_state(&self.node.store, member.log).await {
             Ok(state) if state.is_rebuilt => {}
-            Err(error) if error.is_damage() && self.node.store.is_format_active(2) => {}
+            Err(error) if error.is_damage() => {}
             result => return result,
         }
         let (runtime, watch) = (self.node.runtime.clone(), self.watch_log(member));

@@ -56,8 +56,8 @@ pub enum IdentityError {
     WrongRecipient(LogId),
     #[error("belongs to another cluster, or to a restored one: its bucket has no log {0}")]
     OtherCluster(LogId),
-    #[error("belongs to a cluster that has no server of the caller's release")]
-    EarlierRelease,
+    #[error("refuses a server whose introduction has no cluster_log")]
+    MissingClusterLog,
     #[error("cannot look up the caller's cluster: {0}")]
     Store(#[from] StoreError),
     #[error("cannot look up the caller's cluster: the request {0}")]
@@ -93,7 +93,7 @@ impl Identity {
             || self.own_logs.contains_log(log)
     }
 
-    /// The server of such a log must get no call, since release 0.1.0 would execute it.
+    /// The server of such a log belongs to the original cluster, so it must get no call.
     pub fn is_copied_log(&self, log: LogId) -> bool {
         self.copied_logs.contains(&log)
     }
@@ -104,10 +104,10 @@ impl Identity {
         Err(IdentityError::WrongRecipient(log))
     }
 
-    /// Like [`Self::check_cluster`]. Every server that reads format version 2 names its cluster.
+    /// Like [`Self::check_cluster`]. Unlike a gateway, a server must name its cluster.
     pub async fn check_peer_cluster(&self, log: Option<LogId>) -> Result<(), IdentityError> {
-        if log.is_none() && self.node.store.is_format_active(2) {
-            return Err(IdentityError::EarlierRelease);
+        if log.is_none() {
+            return Err(IdentityError::MissingClusterLog);
         }
         self.check_cluster(log).await
     }
@@ -146,8 +146,8 @@ impl Identity {
         self.confirmed_members.lock().retain(is_listed);
     }
 
-    /// Returns whether the address of `member` may be given to a client that cannot check whom it
-    /// reaches: a plain NBD client, or a gateway of a release without introductions.
+    /// Returns whether the address of `member` may be given to a plain NBD client, which cannot
+    /// check which server it reaches.
     pub fn is_member_confirmed(&self, member: &Incarnation) -> bool {
         member.address == self.node.nbd_address
             || self.membership.is_compatible(member)

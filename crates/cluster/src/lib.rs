@@ -14,6 +14,7 @@ pub mod events;
 mod eviction;
 mod exit_detection;
 mod failure_detector;
+mod format_conversion;
 mod identity;
 mod load_sampling;
 mod log_placement;

@@ -6,9 +6,8 @@
 //!
 //! The object has one byte for each format version after the first that the member supports.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -18,7 +17,6 @@ use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{BASE_FORMAT_VERSION, FORMAT_VERSION, LogId, VolumeId};
 use snapdisk_log::takeover::{CloseError, reclaim_log};
 use snapdisk_records::{ObjectError, read_record};
-use snapdisk_runtime::Instant;
 use snapdisk_store::Store;
 
 use crate::node::Node;
@@ -37,12 +35,16 @@ pub(crate) struct Member {
 }
 
 impl Member {
+    pub fn parse_entry(key: &str, size_bytes: u64) -> Option<Self> {
+        Some(Self { incarnation: parse_member_key(key)?, size_bytes })
+    }
+
     /// Returns whether the member does not support [`FORMAT_VERSION`].
     pub fn is_outdated(&self) -> bool {
         !self.supports_format(FORMAT_VERSION)
     }
 
-    fn supports_format(&self, version: u16) -> bool {
+    pub fn supports_format(&self, version: u16) -> bool {
         self.size_bytes >= u64::from(version.saturating_sub(BASE_FORMAT_VERSION))
     }
 }
@@ -77,15 +79,6 @@ pub fn iterate_ring(
     after.iter().chain(before).filter(move |member| member.log != log)
 }
 
-/// A paused server leaves the list, and its connections count for this long.
-const RECENT_MEMBER_DURATION: Duration = Duration::from_secs(60);
-
-struct RecentMember {
-    incarnation: Incarnation,
-    is_outdated: bool,
-    listed_at: Instant,
-}
-
 /// This server's copy of the member list.
 pub struct Membership {
     node: Arc<Node>,
@@ -93,7 +86,6 @@ pub struct Membership {
     members: Mutex<Arc<Vec<Incarnation>>>,
     /// The members that do not support the active format version.
     incompatible_logs: Mutex<BTreeSet<LogId>>,
-    recent_members: Mutex<BTreeMap<LogId, RecentMember>>,
 }
 
 impl Membership {
@@ -103,7 +95,6 @@ impl Membership {
             replicated_logs: ReplicatedLogCloser::new(node),
             members: Mutex::default(),
             incompatible_logs: Mutex::default(),
-            recent_members: Mutex::default(),
         })
     }
 
@@ -123,47 +114,11 @@ impl Membership {
     pub(crate) async fn list_members(&self) -> Result<Vec<Member>, ObjectError> {
         let own_key = get_member_key(self.node.get_latest_engine().get_incarnation());
         let objects = self.node.store.list_with_known_key(MEMBER_PREFIX, &own_key).await?;
-        let members = objects.iter().filter_map(|object| {
-            Some(Member {
-                incarnation: parse_member_key(&object.key)?,
-                size_bytes: object.size_bytes,
-            })
-        });
-        Ok(members.collect())
-    }
-
-    fn record_recent_members(&self, members: &[Member]) {
-        let (now, mut recent_members) = (self.node.runtime.now(), self.recent_members.lock());
-        // After the activation, a short entry is damaged, or its server is refused by all others.
-        let is_upgrading = !self.node.store.is_format_active(FORMAT_VERSION);
-        for member in members {
-            let entry =
-                recent_members.entry(member.incarnation.log).or_insert_with(|| RecentMember {
-                    incarnation: member.incarnation.clone(),
-                    is_outdated: is_upgrading && member.is_outdated(),
-                    listed_at: now,
-                });
-            entry.listed_at = now;
-        }
-        recent_members.retain(|_, member| now - member.listed_at < RECENT_MEMBER_DURATION);
-    }
-
-    /// Reports whether `member` may run an earlier release.
-    pub fn may_be_outdated(&self, member: &Incarnation) -> bool {
-        let is_upgrading = !self.node.store.is_format_active(FORMAT_VERSION);
-        self.recent_members.lock().get(&member.log).map_or(is_upgrading, |it| it.is_outdated)
-    }
-
-    /// Returns the members of the last [`RECENT_MEMBER_DURATION`] if any ran an earlier release.
-    pub(crate) fn list_members_during_upgrade(&self) -> Option<Vec<Incarnation>> {
-        let members = self.recent_members.lock();
-        let is_upgrading = members.values().any(|member| member.is_outdated);
-        is_upgrading.then(|| members.values().map(|member| member.incarnation.clone()).collect())
+        Ok(objects.iter().filter_map(|it| Member::parse_entry(&it.key, it.size_bytes)).collect())
     }
 
     pub async fn refresh_members(&self) -> Result<Arc<Vec<Incarnation>>, ObjectError> {
         let (members, version) = (self.list_members().await?, self.node.store.get_format_version());
-        self.record_recent_members(&members);
         let incompatible = members.iter().filter(|member| !member.supports_format(version));
         *self.incompatible_logs.lock() = incompatible.map(|it| it.incarnation.log).collect();
         let members = Arc::new(Vec::from_iter(members.into_iter().map(|it| it.incarnation)));

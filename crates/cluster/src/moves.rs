@@ -112,9 +112,6 @@ impl ServerRequest for WarmVolume {
     }
 }
 
-/// The servers of earlier versions do not know [`ImportHistory`].
-const HISTORY_IMPORT_FORMAT_VERSION: u16 = 3;
-
 /// Gives a released volume's write history to a server that may acquire it.
 #[derive(Serialize, Deserialize)]
 pub struct ImportHistory(VolumeId, HistorySummary);
@@ -264,7 +261,7 @@ impl Mover {
         if manifest.connections.iter().all(|connection| connection.is_sole_writer) {
             return;
         }
-        let Node { runtime, config, store, .. } = &*self.node;
+        let Node { runtime, config, .. } = &*self.node;
         if self.node.get_phase() < Phase::Stopping {
             let engine = self.node.get_latest_engine();
             let acquisition = engine.acquire_volume(manifest.id, None);
@@ -272,12 +269,10 @@ impl Mover {
                 return;
             }
         }
-        if store.is_format_active(HISTORY_IMPORT_FORMAT_VERSION) {
-            let servers = manifest.connections.iter().map(|it| (it.server.log, &it.server));
-            let send =
-                |server| self.peers.query_peer(server, ImportHistory(manifest.id, history.clone()));
-            join_all(BTreeMap::from_iter(servers).into_values().map(send)).await;
-        }
+        let servers = manifest.connections.iter().map(|it| (it.server.log, &it.server));
+        let send =
+            |server| self.peers.query_peer(server, ImportHistory(manifest.id, history.clone()));
+        join_all(BTreeMap::from_iter(servers).into_values().map(send)).await;
     }
 
     pub(crate) fn create_no_target_error(&self) -> ApiError {

@@ -45,8 +45,7 @@ pub enum Placement {
 pub struct AcquireVolume {
     id: VolumeId,
     /// With its ETag. It saves the recipient a read.
-    /// A server of format version 1 would drop its newer fields, and does not know this name.
-    #[serde(rename = "versioned_manifest", alias = "manifest")]
+    #[serde(rename = "versioned_manifest")]
     manifest: Option<(Manifest, String)>,
     /// The log of the manifest's owner, in a takeover. It saves the recipient a read too.
     closed_log: Option<(LogId, LogState)>,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, ServerState, ServerStatus};
 use snapdisk_format::manifest::Incarnation;
-use snapdisk_format::{BASE_FORMAT_VERSION, BLOCK_SIZE, FORMAT_VERSION, LogId};
+use snapdisk_format::{BLOCK_SIZE, FORMAT_VERSION, LogId};
 use snapdisk_store::Store;
 use snapdisk_volume::volume::Volume;
 
@@ -68,14 +68,12 @@ pub struct GetStatus;
 pub struct MemberStatus {
     pub(crate) log: LogId,
     pub(crate) has_lease: bool,
-    /// No shard has served or throttled a request of the member lately. Earlier releases do not report it.
-    #[serde(default)]
+    /// No shard has served or throttled a request of the member lately.
     pub(crate) is_store_unreachable: bool,
-    /// The newest format version that the member supports. A server of version 1 sends none.
-    format_version: Option<u16>,
-    /// Of the process. Earlier releases do not report it.
-    #[serde(default)]
-    pub(crate) uptime: Option<Duration>,
+    /// The newest format version that the member supports.
+    format_version: u16,
+    /// The time since the start of the process.
+    pub(crate) uptime: Duration,
     pub summary: ServerStatus,
 }
 
@@ -85,7 +83,7 @@ impl MemberStatus {
         self.log == member.log
             && self.has_lease
             && self.summary.state == ServerState::Serving
-            && self.format_version.unwrap_or(BASE_FORMAT_VERSION) >= store.get_format_version()
+            && self.format_version >= store.get_format_version()
     }
 }
 
@@ -118,8 +116,8 @@ impl ServerRequest for GetStatus {
             is_store_unreachable: !node
                 .store
                 .has_responded_within(node.engine_config.lease_duration * 2 / 3),
-            format_version: Some(FORMAT_VERSION),
-            uptime: Some(node.runtime.now() - node.started_at),
+            format_version: FORMAT_VERSION,
+            uptime: node.runtime.now() - node.started_at,
             summary,
         })
     }

@@ -38,16 +38,6 @@ pub trait VolumeRequest: Serialize + Clone + Send + Sync + 'static {
     type Handler: Clone + Send + Sync + 'static;
     type Response: Serialize + DeserializeOwned + Send;
 
-    /// Reports whether the request must fail while plain connections use the volume.
-    fn needs_unused_volume(&self) -> bool {
-        false
-    }
-
-    /// Reports whether an owner of an earlier release would ignore a condition of the request.
-    fn needs_upgraded_owner(&self) -> bool {
-        false
-    }
-
     fn execute(
         self,
         handler: &Self::Handler,

@@ -5,22 +5,21 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use snapdisk_api::{ApiError, ErrorCode, ServerState};
-use snapdisk_format::manifest::{Incarnation, Manifest};
+use snapdisk_api::{ApiError, ErrorCode};
+use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{Epoch, LogId, VolumeId};
 use snapdisk_records::{Versioned, read_manifest};
 use snapdisk_runtime::{Backoff, Instant};
 use snapdisk_volume::volume::Volume;
 
-use crate::absent_connections::wait_for_unrecorded_connections;
 use crate::error::OwnerError;
 use crate::failure_detector::{ClosedLog, FailureDetector, LogWatch, OwnerLoss};
 use crate::membership::Membership;
-use crate::moves::{MoveVolume, Mover, has_concurrent_writers};
+use crate::moves::{Mover, has_concurrent_writers};
 use crate::node::Node;
 use crate::peers::Peers;
 use crate::placement::{Placement, Placer, VolumeLocation};
-use crate::probes::{ConfirmOwnership, GetStatus};
+use crate::probes::ConfirmOwnership;
 use crate::request::VolumeRequest;
 
 const ROUTE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(500));
@@ -267,38 +266,7 @@ impl VolumeRouter {
             VolumeLocation::Local(volume) => return self.execute_locally(volume, request).await,
             VolumeLocation::Remote(owner) => owner,
         };
-        if request.needs_upgraded_owner() && self.membership.may_be_outdated(owner) {
-            let target = Some(Box::pin(self.find_upgraded_target(owner)).await?);
-            let transfer =
-                self.peers.send_volume_request(owner, id, MoveVolume { target, request_id: None });
-            Box::pin(transfer).await.map_err(OwnerError::create_retry)?;
-            return Err(OwnerError::Retry(format!("server {} is outdated", owner.name)));
-        }
-        if request.needs_unused_volume() && self.membership.may_be_outdated(owner) {
-            self.wait_for_connections_during_upgrade().await?;
-        }
         self.peers.send_volume_request(owner, id, request).await
-    }
-
-    /// Returns a server that can take a volume from its outdated `owner`: this one unless it drains.
-    async fn find_upgraded_target(&self, owner: &Incarnation) -> Result<Incarnation, OwnerError> {
-        if !self.node.is_draining() {
-            return Ok(self.node.get_latest_engine().get_incarnation().clone());
-        }
-        for member in self.membership.refresh_members().await?.iter() {
-            if !self.membership.may_be_outdated(member)
-                && (self.peers.query_peer(member, GetStatus).await)
-                    .is_some_and(|status| status.summary.state == ServerState::Serving)
-            {
-                return Ok(member.clone());
-            }
-        }
-        let message = format!(
-            "server {} runs an older release, and no upgraded server can take the volume from it; \
-             restart a drained server, or upgrade that one",
-            owner.name
-        );
-        Err(ApiError::new(ErrorCode::Unavailable, message).into())
     }
 
     pub(crate) async fn execute_locally<R: VolumeRequest>(
@@ -306,17 +274,7 @@ impl VolumeRouter {
         volume: &Volume,
         request: R,
     ) -> Result<R::Response, OwnerError> {
-        if request.needs_unused_volume() {
-            self.wait_for_connections_during_upgrade().await?;
-        }
         request.execute(&self.peers.get_handler()?, volume).await
-    }
-
-    /// Precedes the check that a volume is unused. Returns at once unless an upgrade is under way.
-    pub async fn wait_for_connections_during_upgrade(&self) -> Result<(), ApiError> {
-        let Some(members) = self.membership.list_members_during_upgrade() else { return Ok(()) };
-        let wait = Box::pin(wait_for_unrecorded_connections(&self.node, &self.peers, &members));
-        Ok(wait.await.map_err(OwnerError::from)?)
     }
 
     /// Returns the volume if this server owns it. It never acquires an ownerless volume, which

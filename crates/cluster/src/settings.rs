@@ -24,11 +24,9 @@ use crate::error::JoinError;
 use crate::node::Node;
 use crate::record::ClusterRecordCache;
 
-/// The first format version whose servers read the settings from the cluster record.
-const SETTINGS_FORMAT_VERSION: u16 = 2;
 /// An older copy of the record expires no snapshot, since the retention may have grown.
 const MAX_RECORD_AGE: Duration = Duration::from_secs(30);
-/// A server that is stopped when an upgrade completes has this long to contribute its retention.
+/// After the conversion of format version 1, each server has this long to contribute its retention.
 const UPGRADE_GRACE_PERIOD: Duration = Duration::from_secs(5 * 60);
 const MAX_REVOKED_COUNT: usize = 10_000;
 const SECONDS_PER_YEAR: u64 = 365 * 24 * 3600;
@@ -76,14 +74,13 @@ pub(crate) async fn open_cluster_record(
 
 /// Merges the settings of a starting server into `record`.
 fn merge_settings(record: &mut ClusterRecord, configured: &Settings) {
-    let ClusterRecord { settings, settings_source, format_version, .. } = record;
+    let ClusterRecord { settings, settings_source, .. } = record;
     settings.revoked_credentials.extend(configured.revoked_credentials.iter().cloned());
     if *settings_source == SettingsSource::Request {
         return;
     }
-    // A default is a server's own setting only if an older release may have applied it.
-    let is_upgrading = *format_version < SETTINGS_FORMAT_VERSION;
-    let are_defaults_merged = is_upgrading || *settings_source == SettingsSource::UpgradedServers;
+    // A default is a server's own setting only if the server applied it in format version 1.
+    let are_defaults_merged = *settings_source == SettingsSource::UpgradedServers;
     let defaults = get_default_settings();
     let Settings { schedule, attachment_timeout, .. } = *configured;
     if are_defaults_merged || attachment_timeout != defaults.attachment_timeout {
@@ -93,8 +90,7 @@ fn merge_settings(record: &mut ClusterRecord, configured: &Settings) {
         return;
     }
     let is_explicit = schedule != defaults.schedule;
-    let has_own_interval =
-        is_upgrading || schedule.interval_seconds != defaults.schedule.interval_seconds;
+    let has_own_interval = schedule.interval_seconds != defaults.schedule.interval_seconds;
     let mut is_conflict = false;
     if settings.schedule.interval_seconds == 0 && has_own_interval {
         settings.schedule = schedule;
@@ -181,11 +177,6 @@ impl SettingsManager {
         request: UpdateSettingsRequest,
     ) -> Result<ClusterSettings, ApiError> {
         let edit = |record: &mut ClusterRecord| {
-            if record.format_version < SETTINGS_FORMAT_VERSION {
-                let message = "the settings cannot change until the upgrade is complete, because \
-                               older servers would ignore them; see `snapdisk status`";
-                return Err(ApiError::new(ErrorCode::FailedPrecondition, message));
-            }
             if !record.request_ids.contains(&request_id.0) {
                 apply_request(&mut record.settings, &request)?;
                 if request.snapshot_retention_seconds.is_some()
@@ -195,7 +186,7 @@ impl SettingsManager {
                 }
                 record.request_ids.push(request_id.0);
             }
-            Ok(())
+            Ok::<_, ApiError>(())
         };
         // A refusal is made final by recording the complement of its identifier.
         let refusal_id = !request_id.0;
@@ -244,8 +235,7 @@ impl SettingsManager {
     /// Returns whether snapshots may expire by [`Self::get_cluster_schedule`].
     pub fn is_cluster_retention_confirmed(&self) -> bool {
         let (record, now) = (self.cluster_record.get_latest(), self.node.runtime.now());
-        record.format_version >= SETTINGS_FORMAT_VERSION
-            && now < self.cluster_record.get_read_time() + MAX_RECORD_AGE
+        now < self.cluster_record.get_read_time() + MAX_RECORD_AGE
             && match record.settings_source {
                 SettingsSource::FirstServer | SettingsSource::Request => true,
                 SettingsSource::UpgradedServers => {

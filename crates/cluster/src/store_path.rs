@@ -18,8 +18,6 @@ use crate::node::Node;
 use crate::peers::Peers;
 use crate::request::ServerRequest;
 
-/// The servers of earlier versions do not know [`ProbeStore`].
-const PROBE_FORMAT_VERSION: u16 = 3;
 /// An outage of the shard can end between this server's probe and its peer's.
 const ROUND_COUNT: usize = 3;
 /// A peer has one attempt and less time, so a shard that is slow or unreliable for all blames no path.
@@ -72,9 +70,7 @@ impl PathMonitor {
         loop {
             runtime.sleep(config.member_refresh_interval).await;
             let key = store.take_failing_key();
-            let Some(key) =
-                key.filter(|_| store.is_format_active(PROBE_FORMAT_VERSION) && self.has_lease())
-            else {
+            let Some(key) = key.filter(|_| self.has_lease()) else {
                 continue;
             };
             if Box::pin(self.is_path_broken(&key)).await {

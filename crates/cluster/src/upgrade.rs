@@ -1,7 +1,8 @@
 //! Activates this release's format version once no server of an older release is left.
 //!
 //! An older server reads `store/layout` only when its process starts, and rejoins after a fence
-//! without any check. So it has left only when its log is closed and its process has ended.
+//! before it reads the cluster record. So it has left only when its log is closed and its process
+//! has ended.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -109,16 +110,13 @@ impl FormatUpgrader {
         if !self.have_outdated_servers_left(last_running_at).await? {
             return Ok(());
         }
-        raise_layout_version(&self.node.store).await?;
+        raise_layout_version(&self.node.store, FORMAT_VERSION).await?;
         // No older server can start from here on. One that has just read the layout joins now.
         self.node.runtime.sleep(self.node.config.member_refresh_interval).await;
         if self.have_outdated_servers_left(last_running_at).await? {
-            let activation = self.cluster_record.update(|record| {
-                record.has_outdated_manifests |= record.format_version < FORMAT_VERSION;
-                record.format_version = record.format_version.max(FORMAT_VERSION);
-                record.outdated_servers.clear();
-            });
-            activation.await?;
+            self.cluster_record
+                .update(|record| record.activate_format_version(FORMAT_VERSION))
+                .await?;
             tracing::info!(format_version = FORMAT_VERSION, "activated the format version");
         }
         Ok(())
@@ -148,7 +146,7 @@ impl FormatUpgrader {
 
     async fn is_first_reachable_member(&self) -> bool {
         for member in self.membership.get_members().iter() {
-            if !self.membership.may_be_outdated(member) && self.peers.is_reachable(member).await {
+            if self.membership.is_compatible(member) && self.peers.is_reachable(member).await {
                 return self.node.is_self(member);
             }
         }

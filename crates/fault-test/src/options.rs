@@ -16,7 +16,7 @@ pub enum DurabilityMix {
 }
 
 impl DurabilityMix {
-    /// Returns `None` for `Store`, since release 0.1.0 refuses a request that names a class.
+    /// Returns `None` for `Store`, which is the default class.
     pub(crate) fn draw_class(self) -> Option<DurabilityClass> {
         match self {
             Self::Store => None,

@@ -92,9 +92,6 @@ impl IndexEntry {
     }
 }
 
-/// The first format version in which a [`Pin`] has a copy.
-pub const PIN_COPY_FORMAT_VERSION: u16 = 3;
-
 /// States that `child` may reference the segments of a snapshot of `parent`. It is stored under
 /// two keys, either of which is enough.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -131,9 +128,6 @@ impl Pin {
         pin.get_keys().iter().any(|pin_key| pin_key == key).then_some(pin)
     }
 }
-
-/// The first format version in which servers write a [`SnapshotLease`].
-pub const SNAPSHOT_LEASE_FORMAT_VERSION: u16 = 3;
 
 /// States that a gateway served a snapshot at about `unix_seconds`. Until it expires, a collection
 /// keeps that snapshot even if it is retired.

@@ -36,6 +36,17 @@ pub struct ClusterRecord {
     pub request_ids: Vec<u64>,
 }
 
+impl ClusterRecord {
+    /// Does nothing if `version` is already active.
+    pub fn activate_format_version(&mut self, version: u16) {
+        if self.format_version < version {
+            self.format_version = version;
+            self.has_outdated_manifests = true;
+            self.outdated_servers.clear();
+        }
+    }
+}
+
 impl Record for ClusterRecord {
     const MAGIC: [u8; 4] = *b"SDCL";
 }

@@ -26,7 +26,7 @@ pub struct ExportRecord {
     pub has_lost_client: bool,
     /// The most recent resets, oldest first. A repetition of one of them changes nothing.
     pub request_ids: Vec<u64>,
-    /// The resets that were refused. They are also in `request_ids`, for earlier releases.
+    /// The resets that were refused. They are also in `request_ids`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub refused_request_ids: Vec<u64>,
     /// The copy of the bucket whose unknown clients the last reset has excluded.
@@ -78,10 +78,4 @@ pub fn compute_volume_token(
 
 pub fn compute_snapshot_token(volume: VolumeId, snapshot: SnapshotId) -> ExportToken {
     ExportToken(volume.0 ^ snapshot.0)
-}
-
-/// Replaces the content token in format version 1, whose manifests do not record an attachment
-/// that has ended. It also changes in a failover.
-pub fn compute_provisional_token(manifest: &Manifest) -> ExportToken {
-    ExportToken(!manifest.token.0)
 }

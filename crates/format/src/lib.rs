@@ -27,6 +27,10 @@ pub use log::replication;
 /// The newest format version that this release reads, and writes once a cluster has activated it.
 pub const FORMAT_VERSION: u16 = 4;
 
+/// The format version of the previous release. A server converts an older bucket to this version
+/// before it joins, and shares a cluster only with servers that support it.
+pub const MIN_ACTIVE_FORMAT_VERSION: u16 = 3;
+
 /// The format version that every release reads. Frames whose encoding has not changed keep it.
 pub const BASE_FORMAT_VERSION: u16 = 1;
 

@@ -22,9 +22,6 @@ use crate::root::Root;
 use crate::write_loss::WriteLoss;
 use crate::{Epoch, ExportToken, SegmentId, SegmentPosition, SnapshotId, VolumeId, WriteSequence};
 
-/// The first format version in which a manifest has a version record and a copy of its snapshots.
-pub const MANIFEST_REDUNDANCY_FORMAT_VERSION: u16 = 3;
-
 /// Replaced only by compare-and-swap, and never deleted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {

@@ -183,8 +183,8 @@ impl Cluster {
             let server_log = send_introduction(&mut handshake, introduction).await?;
             let result: Result<T, Refusal> =
                 call_service(&mut handshake, Service::Gateway, call).await?;
-            if let Some(log) = server_log.or(recipient).filter(|_| result.is_ok()) {
-                *self.cluster_log.lock() = Some(log);
+            if result.is_ok() {
+                *self.cluster_log.lock() = Some(server_log);
             }
             let result = result.map_err(|refusal| classify_refusal(call, refusal));
             Ok::<_, CallError>(result.map(|output| (output, handshake.into_connection())))

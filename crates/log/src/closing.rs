@@ -34,7 +34,7 @@ pub struct SealingAttempt {
 }
 
 /// Freezes a log whose state `observed` is `Open` or `Revoked`, and records the part of its lease that
-/// has yet to expire. Unless format version 2 is active, the caller must have awaited all of it.
+/// has yet to expire.
 ///
 /// `observed_at` must not precede the response that returned `observed`.
 pub async fn start_sealing(
@@ -45,10 +45,6 @@ pub async fn start_sealing(
     observed_at: Instant,
 ) -> Result<SealingAttempt, ObjectError> {
     let remaining_lease = observed_at + get_lease_wait(observed) - runtime.now();
-    assert!(
-        remaining_lease.is_zero() || store.is_format_active(2),
-        "a server of format version 1 would ignore {remaining_lease:?} of the lease of log {log}"
-    );
     let next = LogState {
         phase: LogPhase::Sealing,
         remaining_lease_milliseconds: convert_to_milliseconds(remaining_lease),

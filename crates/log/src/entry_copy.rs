@@ -11,8 +11,6 @@ use snapdisk_records::ObjectError;
 use snapdisk_runtime::Runtime;
 use snapdisk_store::{Object, PutOutcome, Store};
 
-pub(crate) const COPY_FORMAT_VERSION: u16 = 3;
-
 /// Tries to end the log at `number`. Returns `false` if that entry exists, which may be because
 /// this call has restored it.
 pub(crate) async fn try_seal_entry(

@@ -36,10 +36,7 @@ pub async fn read_or_rebuild_log_state(
     log: LogId,
 ) -> Result<Versioned<LogState>, ObjectError> {
     let state = match read_log_state(store, log).await {
-        // A server of format version 1 ignores `is_rebuilt`, and would take the log for complete.
-        Err(error) if error.is_damage() && store.is_format_active(2) => {
-            Box::pin(rebuild_log_state(runtime, store, log)).await?
-        }
+        Err(error) if error.is_damage() => Box::pin(rebuild_log_state(runtime, store, log)).await?,
         result => result?,
     };
     match state.is_rebuilt && state.replication.is_none() {
@@ -57,7 +54,7 @@ pub async fn read_or_rebuild_closed_state(
 ) -> Result<Versioned<LogState>, ObjectError> {
     let mut state = read_or_rebuild_log_state(runtime, store, log).await?;
     // The closed state was lost, and a late duplicate of its creation has replaced it.
-    while state.phase == LogPhase::Open && store.is_format_active(2) {
+    while state.phase == LogPhase::Open {
         let next = LogState { phase: LogPhase::Revoked, is_rebuilt: true, ..state.value.clone() };
         let (SwapOutcome::Applied(current) | SwapOutcome::Superseded(current)) =
             swap_state(runtime, store, log, &state, next).await?;

@@ -11,8 +11,6 @@ use snapdisk_records::{
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
-const PROGRESS_MARKER_FORMAT_VERSION: u16 = 3;
-
 pub async fn read_log_state(store: &Store, log: LogId) -> Result<Versioned<LogState>, ObjectError> {
     read_required_record(store, &keys::get_log_state_key(log)).await
 }
@@ -30,9 +28,6 @@ pub(crate) fn is_reverted(stored: &LogState, confirmed_version: u64) -> bool {
 
 /// Records that a later version than the first is stored. The caller does not wait for the PUT.
 pub(crate) fn create_progress_marker(runtime: &Runtime, store: &Store, log: LogId) {
-    if !store.is_format_active(PROGRESS_MARKER_FORMAT_VERSION) {
-        return;
-    }
     let (store, key) = (store.clone(), keys::get_progress_marker_key(log));
     runtime.spawn_detached(async move {
         if let Err(error) = store.create_immutable(&key, Bytes::new()).await {

@@ -9,7 +9,6 @@ use snapdisk_format::{EntryNumber, VolumeId};
 use crate::handle::Log;
 use crate::interface::RecordSource;
 
-const FORMAT_VERSION: u16 = 3;
 /// A trim point counts as held after this many cleanup intervals, longer than any healthy volume waits.
 const HOLD_CLEANUP_COUNT: u32 = 12;
 /// The minimum length of a new range. It doubles with every fourth range, which bounds their count.
@@ -22,7 +21,7 @@ pub(crate) fn update_trimmed_ranges(
     next: &mut LogState,
 ) {
     next.trimmed_ranges.retain(|range| range.end > next.trim_point);
-    if !is_trim_point_held(log, next) || !log.store.is_format_active(FORMAT_VERSION) {
+    if !is_trim_point_held(log, next) {
         return;
     }
     // As for the trim point, the last entry must remain, and must prove that these were stored.

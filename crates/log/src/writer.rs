@@ -12,14 +12,11 @@ use snapdisk_format::{DecodeError, EntryNumber, ObjectId, RecordNumber, keys};
 use snapdisk_runtime::{Instant, Stage};
 use snapdisk_store::{PutOutcome, Store};
 
-use crate::entry_copy::COPY_FORMAT_VERSION;
 use crate::handle::{Log, SourcedBatch};
 use crate::interface::{BatchContent, EntrySink};
 use crate::lease::Fenced;
 use crate::pacer::Pacer;
 use crate::store_writes::retry_write;
-
-const SUMMARY_FORMAT_VERSION: u16 = 3;
 
 /// Decides which batches each entry has, and when it is due.
 pub(crate) trait EntryQueue: Send + Sync {
@@ -113,12 +110,8 @@ pub(crate) async fn write_entries(
 
 async fn upload_entry(log: &Log, store: &Store, entry: Entry) -> Result<Entry, Fenced> {
     let key = keys::get_log_entry_key(log.get_id(), entry.number);
-    let upload_copy = async {
-        match store.is_format_active(COPY_FORMAT_VERSION) {
-            true => upload_object(log, store, &keys::get_copy_key(&key), &entry.bytes).await,
-            false => Ok(()),
-        }
-    };
+    let copy_key = keys::get_copy_key(&key);
+    let upload_copy = upload_object(log, store, &copy_key, &entry.bytes);
     let uploads = try_join(upload_object(log, store, &key, &entry.bytes), upload_copy);
     log.runtime.measure_stage(Stage::EntryUpload, uploads).await?;
     Ok(entry)
@@ -186,10 +179,7 @@ impl<Q: EntryQueue> Writer<'_, Q> {
         }
         self.queue.mark_records_encoded(end);
         let has_index = number.0.is_multiple_of(log.config.index_interval);
-        let (stored_end, mut summaries) = log.recent_entries.lock().start_entry();
-        if !log.store.is_format_active(SUMMARY_FORMAT_VERSION) {
-            summaries.clear();
-        }
+        let (stored_end, summaries) = log.recent_entries.lock().start_entry();
         let metadata = EntryMetadata {
             stored_end,
             summaries,

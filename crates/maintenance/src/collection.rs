@@ -11,13 +11,9 @@ use snapdisk_catalog::{
     restore_index_entry,
 };
 use snapdisk_format::VolumeId;
-use snapdisk_format::catalog::{
-    IndexEntry, Pin, SHARD_COUNT, SNAPSHOT_LEASE_FORMAT_VERSION, get_origin_marker_key,
-};
+use snapdisk_format::catalog::{IndexEntry, Pin, SHARD_COUNT, get_origin_marker_key};
 use snapdisk_format::keys::{get_manifest_key, get_snapshot_copy_key, get_version_record_key};
-use snapdisk_format::manifest::{
-    MANIFEST_REDUNDANCY_FORMAT_VERSION, Manifest, SnapshotKind, VolumeState,
-};
+use snapdisk_format::manifest::{Manifest, SnapshotKind, VolumeState};
 use snapdisk_model::{CatalogError, GcReport};
 use snapdisk_records::{
     ObjectError, SwapOutcome, Versioned, read_manifest, repair_version_record, save_snapshot_copy,
@@ -362,10 +358,7 @@ impl Collector<'_> {
     /// replaces a damaged copy of an empty list of snapshots.
     async fn repair_redundant_objects(&mut self, inventory: &Inventory) -> Result<(), ObjectError> {
         let (store, manifest) = (&self.maintainer.store, &self.manifest);
-        if self.is_dry_run
-            || manifest.state != VolumeState::Ready
-            || !store.is_format_active(MANIFEST_REDUNDANCY_FORMAT_VERSION)
-        {
+        if self.is_dry_run || manifest.state != VolumeState::Ready {
             return Ok(());
         }
         self.collection.request_count += 1;
@@ -411,11 +404,9 @@ impl Collector<'_> {
         self.collection.has_leased_snapshot |= !leases.leased_snapshots.is_empty();
         let mut dropped_ids = review.unpinned_snapshots;
         dropped_ids.retain(|id| !leases.leased_snapshots.contains(id));
-        if self.maintainer.store.is_format_active(SNAPSHOT_LEASE_FORMAT_VERSION) {
-            let open_ids = find_open_snapshots(self.router, &self.manifest, &dropped_ids).await;
-            self.collection.has_leased_snapshot |= !open_ids.is_empty();
-            dropped_ids.retain(|id| !open_ids.contains(id));
-        }
+        let open_ids = find_open_snapshots(self.router, &self.manifest, &dropped_ids).await;
+        self.collection.has_leased_snapshot |= !open_ids.is_empty();
+        dropped_ids.retain(|id| !open_ids.contains(id));
         let mut are_unknown_roots_dropped = self.manifest.state == VolumeState::Discarded
             && review.stale_pins.len() == inventory.pins.len();
         if !self.is_dry_run && (are_unknown_roots_dropped || !dropped_ids.is_empty()) {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use snapdisk_blockmap::map::read_segment_table;
 use snapdisk_catalog::write_pin;
-use snapdisk_format::catalog::{PIN_COPY_FORMAT_VERSION, Pin};
+use snapdisk_format::catalog::Pin;
 use snapdisk_format::manifest::{ForkOrigin, Manifest, VolumeState};
 use snapdisk_format::root::Root;
 use snapdisk_format::{SegmentId, SnapshotId, VolumeId};
@@ -83,9 +83,6 @@ impl Maintainer {
     /// Gives each incomplete pin of `inventory` its second object, or deletes it if it is stale.
     /// Returns the number of requests and the first error.
     pub(crate) async fn complete_pins(&self, inventory: &Inventory) -> (u64, Option<ObjectError>) {
-        if !self.store.is_format_active(PIN_COPY_FORMAT_VERSION) {
-            return (0, None);
-        }
         let mut first_error = None;
         for group in inventory.incomplete_pins.chunks(MAX_CONCURRENT_CHILD_READS) {
             let results = join_all(group.iter().map(|&pin| self.complete_pin(pin))).await;

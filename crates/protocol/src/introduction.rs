@@ -5,7 +5,6 @@
 //! it lacks is the logs that are created afterwards, so a cluster is named by one of its logs.
 
 use serde::{Deserialize, Serialize};
-use snapdisk_api::ApiError;
 use snapdisk_format::LogId;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_nbd::option::ReplyType;
@@ -27,21 +26,17 @@ pub struct Introduction {
     pub cluster_log: Option<LogId>,
 }
 
-/// Returns the server's latest log, or `None` if its release has no introductions.
+/// Returns the server's latest log.
 pub async fn send_introduction(
     handshake: &mut ClientHandshake,
     introduction: Introduction,
-) -> Result<Option<LogId>, CallError> {
+) -> Result<LogId, CallError> {
     match call_service(handshake, Service::Introduction, &introduction).await {
-        Err(CallError::Handshake(HandshakeError::Refused {
-            reply_type: ReplyType::ERR_UNSUP,
-            ..
-        })) => Ok(None),
         Err(CallError::Handshake(HandshakeError::Refused {
             reply_type: WRONG_RECIPIENT_REPLY,
             message,
         })) => Err(CallError::WrongRecipient(message)),
-        result => result.map(Some),
+        result => result,
     }
 }
 
@@ -53,29 +48,6 @@ pub async fn dial_member(
 ) -> Result<ClientHandshake, CallError> {
     let mut handshake = dial_server(network, &member.address).await?;
     let introduction = Introduction { recipient: Some(member.log), cluster_log: Some(caller) };
-    if send_introduction(&mut handshake, introduction).await?.is_none() {
-        let ping = LegacyPeerRequest::Server(LegacyServerRequest::Ping(Ping));
-        let log: Result<LogId, ApiError> =
-            call_service(&mut handshake, Service::Peer, &ping).await?;
-        if log.ok() != Some(member.log) {
-            let Incarnation { address, log, .. } = member;
-            let message = format!("the server at {address} is not incarnation {log}");
-            return Err(CallError::WrongRecipient(message));
-        }
-    }
+    send_introduction(&mut handshake, introduction).await?;
     Ok(handshake)
 }
-
-/// The encoding of the call with which a release without introductions reports its log.
-#[derive(Serialize)]
-enum LegacyPeerRequest {
-    Server(LegacyServerRequest),
-}
-
-#[derive(Serialize)]
-enum LegacyServerRequest {
-    Ping(Ping),
-}
-
-#[derive(Serialize)]
-struct Ping;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::future::join;
 use snapdisk_format::catalog::get_origin_marker_key;
 use snapdisk_format::keys::get_manifest_key;
-use snapdisk_format::manifest::{MANIFEST_REDUNDANCY_FORMAT_VERSION, Manifest, VolumeState};
+use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
@@ -54,10 +54,7 @@ pub async fn begin_manifest_swap(
     let (outcome, update) =
         begin_replacement(runtime, store, &get_manifest_key(current.id), current, next).await?;
     let (SwapOutcome::Applied(stored) | SwapOutcome::Superseded(stored)) = &outcome;
-    if current.state == VolumeState::Creating
-        && stored.state == VolumeState::Ready
-        && store.is_format_active(MANIFEST_REDUNDANCY_FORMAT_VERSION)
-    {
+    if current.state == VolumeState::Creating && stored.state == VolumeState::Ready {
         let (store, key) =
             (store.clone(), get_origin_marker_key(stored.id, stored.get_origin_pin()));
         runtime.spawn_detached(async move {

@@ -113,7 +113,7 @@ async fn begin_swap<T: Record>(
     }
     // The writer of a superseding version records it.
     let commit = commit.filter(|_| matches!(outcome, SwapOutcome::Applied(_)));
-    Ok((outcome, bound.plan_update::<T>(store, key, commit)))
+    Ok((outcome, bound.plan_update::<T>(key, commit)))
 }
 
 async fn swap_unverified_record<T: Record>(

@@ -6,7 +6,7 @@
 
 use snapdisk_format::envelope::{Record, VersionRecord};
 use snapdisk_format::keys::get_manifest_key;
-use snapdisk_format::manifest::{MANIFEST_REDUNDANCY_FORMAT_VERSION, Manifest};
+use snapdisk_format::manifest::Manifest;
 use snapdisk_store::{DamageEvidence, ETag, Object, PutOutcome, Store, StoreError};
 
 use crate::error::create_unproven_damage_error;
@@ -23,7 +23,7 @@ pub(crate) struct VersionBound {
 impl VersionBound {
     /// Reads the version record of the record at `key`, if it has one.
     pub async fn read_bound<T: Record>(store: &Store, key: &str) -> Result<Self, StoreError> {
-        let Some(key) = find_active_key::<T>(store, key) else { return Ok(Self::default()) };
+        let Some(key) = T::find_version_record_key(key) else { return Ok(Self::default()) };
         let decode = |bytes: &[u8]| VersionRecord::decode(&key, bytes);
         let decoded = Box::pin(store.get_decoded(&key, decode)).await?;
         // An intact record that was ignored could be the only evidence of a rollback.
@@ -43,13 +43,8 @@ impl VersionBound {
     }
 
     /// `commit` must have been stored at `key`.
-    pub fn plan_update<T: Record>(
-        self,
-        store: &Store,
-        key: &str,
-        commit: Option<VersionRecord>,
-    ) -> VersionUpdate {
-        VersionUpdate { bound: self, target: find_active_key::<T>(store, key).zip(commit) }
+    pub fn plan_update<T: Record>(self, key: &str, commit: Option<VersionRecord>) -> VersionUpdate {
+        VersionUpdate { bound: self, target: T::find_version_record_key(key).zip(commit) }
     }
 }
 
@@ -76,11 +71,6 @@ impl VersionUpdate {
     }
 }
 
-fn find_active_key<T: Record>(store: &Store, key: &str) -> Option<String> {
-    T::find_version_record_key(key)
-        .filter(|_| store.is_format_active(MANIFEST_REDUNDANCY_FORMAT_VERSION))
-}
-
 /// Replaces a version record that is missing, corrupt or older than the stored `manifest`.
 pub async fn repair_version_record(
     store: &Store,
@@ -93,8 +83,5 @@ pub async fn repair_version_record(
     if is_listed && bound.etag.is_none() {
         return Ok(());
     }
-    bound
-        .plan_update::<Manifest>(store, &key, manifest.get_tracked_version())
-        .save_version(store)
-        .await
+    bound.plan_update::<Manifest>(&key, manifest.get_tracked_version()).save_version(store).await
 }

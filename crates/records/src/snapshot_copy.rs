@@ -5,7 +5,7 @@
 
 use snapdisk_format::VolumeId;
 use snapdisk_format::keys::get_snapshot_copy_key;
-use snapdisk_format::manifest::{MANIFEST_REDUNDANCY_FORMAT_VERSION, Manifest};
+use snapdisk_format::manifest::Manifest;
 use snapdisk_store::Store;
 
 use crate::error::ObjectError;
@@ -44,9 +44,6 @@ pub async fn attempt_snapshot_copy(store: &Store, stored: &Manifest) {
 
 /// Makes the copy at least as new as `manifest`, which must have been stored.
 pub async fn save_snapshot_copy(store: &Store, manifest: &Manifest) -> Result<(), ObjectError> {
-    if !store.is_format_active(MANIFEST_REDUNDANCY_FORMAT_VERSION) {
-        return Ok(());
-    }
     let &Manifest { id, version, .. } = manifest;
     let key = get_snapshot_copy_key(id);
     loop {

@@ -72,15 +72,8 @@ impl ReplicaClient {
             tasks.extend([runtime.spawn(disk.clone().run_writer()), runtime.spawn(discard)]);
         }
         let (start_time, is_draining) = (runtime.now(), AtomicBool::new(false));
-        let member = Member {
-            runtime: runtime.clone(),
-            store: store.clone(),
-            name,
-            address,
-            disk,
-            start_time,
-            is_draining,
-        };
+        let member =
+            Member { runtime: runtime.clone(), name, address, disk, start_time, is_draining };
         let resolver = OnceLock::new();
         Self(Arc::new(ClientState { runtime, store, network, member, resolver, _tasks: tasks }))
     }
@@ -182,7 +175,6 @@ impl ReplicaClient {
         let mut handshake = dial_server(&*self.0.network, address).await?;
         let introduction = Introduction { recipient: None, cluster_log: Some(caller) };
         let log = send_introduction(&mut handshake, introduction).await?;
-        let log = log.ok_or(ReplicaError::NoDirectory)?;
         if log != known_log && self.0.store.get(&keys::get_log_state_key(log)).await?.is_none() {
             return Err(ReplicaError::OtherCluster { address: address.to_owned(), log });
         }

@@ -39,15 +39,11 @@ const LOG_LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
 /// A taker reads the records only after it has all responses, and as fast as it uploads them.
 const SEALED_RECORD_SEND_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Just below [`STREAM_IDLE_TIMEOUT`], since a taker of format version 2 fails at such a heartbeat.
+/// Just below [`STREAM_IDLE_TIMEOUT`], after which a taker closes the stream.
 const RECORD_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(8);
-
-/// An owner of an earlier version fails at a heartbeat of its member.
-const MEMBER_TIME_FORMAT_VERSION: u16 = 3;
 
 pub struct Member {
     pub runtime: Runtime,
-    pub store: Store,
     pub name: String,
     pub address: String,
     pub disk: Option<Arc<ReplicaDisk>>,
@@ -154,8 +150,7 @@ impl Member {
                 self.runtime.sleep(STREAM_IDLE_TIMEOUT).await;
             }
         };
-        let (runtime, store) = (self.runtime.clone(), self.store.clone());
-        let send = send_acknowledgements(runtime, store, writer, responses.clone());
+        let send = send_acknowledgements(self.runtime.clone(), writer, responses.clone());
         tokio::select! {
             biased;
             result = sender.run_future(send) => result,
@@ -249,7 +244,6 @@ async fn receive_records(
 
 async fn send_acknowledgements(
     runtime: Runtime,
-    store: Store,
     mut writer: MessageWriter,
     responses: Arc<Watch<Responses>>,
 ) -> Result<(), ReplicaError> {
@@ -264,9 +258,7 @@ async fn send_acknowledgements(
         if messages.is_empty() {
             return Ok(());
         }
-        if store.is_format_active(MEMBER_TIME_FORMAT_VERSION) {
-            messages.insert(0, Message::Heartbeat(runtime.now()));
-        }
+        messages.insert(0, Message::Heartbeat(runtime.now()));
         writer.send_messages(&messages).await?;
     }
 }

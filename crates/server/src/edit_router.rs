@@ -8,7 +8,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, CatalogError, ErrorCode};
 use snapdisk_catalog::{
-    Edit, EditOutcome, Router, UserEdit, edit_ownerless_volume, edit_unrecoverable_volume,
+    Edit, EditOutcome, Router, edit_ownerless_volume, edit_unrecoverable_volume,
 };
 use snapdisk_cluster::{
     Cluster, IfOwnerless, Membership, Mover, Node, OwnerError, Peers, Placement, Routed,
@@ -59,21 +59,6 @@ impl VolumeRequest for EditVolume {
     const NAME: &str = "EditVolume";
     type Handler = EditRouter;
     type Response = EditOutcome;
-
-    fn needs_unused_volume(&self) -> bool {
-        self.0.needs_unused_volume()
-    }
-
-    fn needs_upgraded_owner(&self) -> bool {
-        matches!(
-            self.0,
-            Edit::User(
-                _,
-                UserEdit::CreateSnapshot { expected_token: Some(_), .. }
-                    | UserEdit::Restore { expected_token: Some(_), .. }
-            )
-        )
-    }
 
     async fn execute(
         self,
@@ -143,10 +128,6 @@ impl Router for EditRouter {
         edit: Edit,
     ) -> Result<EditOutcome, CatalogError> {
         loop {
-            if manifest.owner.is_none() && edit.needs_unused_volume() {
-                let wait = self.volume_router.wait_for_connections_during_upgrade();
-                wait.await.map_err(ApiError::into_catalog_error)?;
-            }
             if let Some(outcome) = edit_ownerless_volume(
                 &self.node.runtime,
                 &self.node.store,

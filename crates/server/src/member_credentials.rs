@@ -9,8 +9,6 @@ use snapdisk_cluster::{Cluster, ServerRequest};
 
 use crate::connection::ForwardedClients;
 
-/// The first format version whose servers answer [`GetCredentialName`].
-const CREDENTIAL_QUERY_FORMAT_VERSION: u16 = 3;
 /// Below the timeout of a query. A stalled link must not block the revocation of a leaked credential.
 const LINK_RENEWAL_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -34,10 +32,7 @@ pub(crate) async fn check_credentials_unused(
     cluster: &Cluster,
     revoked_names: &[String],
 ) -> Result<(), ApiError> {
-    if revoked_names.is_empty()
-        || cluster.node.authenticator.is_none()
-        || !cluster.node.store.is_format_active(CREDENTIAL_QUERY_FORMAT_VERSION)
-    {
+    if revoked_names.is_empty() || cluster.node.authenticator.is_none() {
         return Ok(());
     }
     let members = cluster.membership.refresh_members().await?;

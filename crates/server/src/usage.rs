@@ -70,10 +70,8 @@ impl UsageSampler {
     async fn sample_member(&self, member: &Incarnation) -> Option<Vec<VolumeUsage>> {
         if self.node.is_self(member) {
             Some(self.sample_own_volumes().await)
-        } else if self.node.store.is_format_active(2) {
-            self.failure_detector.call_peer(member, SampleUsage).await.ok()
         } else {
-            None
+            self.failure_detector.call_peer(member, SampleUsage).await.ok()
         }
     }
 

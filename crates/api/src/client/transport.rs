@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use reqwest::header::HeaderValue;
 use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -13,8 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     ApiCredentials, ApiError, ErrorCode, IDEMPOTENCY_KEY_HEADER, JobEvent, Progress,
-    REQUEST_AGE_HEADER, SERVER_CLOCK_HEADER, TEMPORARY_HEADER, TokenCondition, WRITE_LOSS_HEADER,
-    WriteLossInfo,
+    REQUEST_AGE_HEADER, TEMPORARY_HEADER, TokenCondition, WRITE_LOSS_HEADER, WriteLossInfo,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -47,16 +45,6 @@ pub struct Client {
     retry_duration: Duration,
     bearer_token: Option<String>,
     creates_temporary_objects: bool,
-}
-
-/// Whether each attempt proves its age, which costs a further request.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum AgeProof<'a> {
-    Omitted,
-    /// For the current content of the volume with this name.
-    Included(&'a str),
-    /// The server must also know `expected_token`.
-    IncludedWithToken,
 }
 
 enum AttemptError {
@@ -117,14 +105,7 @@ impl Client {
         path: &str,
         body: &impl Serialize,
     ) -> Result<T, ApiError> {
-        self.send_with_retries(
-            method,
-            path,
-            AgeProof::Omitted,
-            |request| request.json(body),
-            read_json,
-        )
-        .await
+        self.send_with_retries(method, path, None, |request| request.json(body), read_json).await
     }
 
     /// Sends a call that a loss of writes of `guarded_volume` refuses.
@@ -135,12 +116,10 @@ impl Client {
         query: &TokenCondition,
         body: &impl Serialize,
     ) -> Result<T, ApiError> {
-        let proof = match query.expected_token {
-            Some(_) => AgeProof::IncludedWithToken,
-            None => guarded_volume.map_or(AgeProof::Omitted, AgeProof::Included),
-        };
+        // The server compares `expected_token` instead of the age of the last loss.
+        let guarded_volume = guarded_volume.filter(|_| query.expected_token.is_none());
         let add_parameters = |request: RequestBuilder| request.query(query).json(body);
-        self.send_with_retries(Method::POST, path, proof, add_parameters, read_json).await
+        self.send_with_retries(Method::POST, path, guarded_volume, add_parameters, read_json).await
     }
 
     pub(super) async fn send_query<T: DeserializeOwned>(
@@ -149,14 +128,7 @@ impl Client {
         path: &str,
         query: &impl Serialize,
     ) -> Result<T, ApiError> {
-        self.send_with_retries(
-            method,
-            path,
-            AgeProof::Omitted,
-            |request| request.query(query),
-            read_json,
-        )
-        .await
+        self.send_with_retries(method, path, None, |request| request.query(query), read_json).await
     }
 
     /// Calls an endpoint that answers with lines of [`JobEvent`]. A retry starts the job again.
@@ -171,7 +143,7 @@ impl Client {
         self.send_with_retries(
             Method::POST,
             path,
-            AgeProof::Omitted,
+            None,
             |request| request.json(body).header(crate::OUTAGE_TIMEOUT_HEADER, outage_timeout),
             read,
         )
@@ -182,7 +154,7 @@ impl Client {
         &self,
         method: Method,
         path: &str,
-        age_proof: AgeProof<'_>,
+        guarded_volume: Option<&str>,
         add_parameters: impl Fn(RequestBuilder) -> RequestBuilder,
         read_response: impl Fn(Response, Duration) -> F,
     ) -> Result<T, ApiError> {
@@ -200,17 +172,11 @@ impl Client {
                 let mut request =
                     add_parameters(request.header(IDEMPOTENCY_KEY_HEADER, &idempotency_key));
                 let send = async {
-                    if let AgeProof::Included(volume) = age_proof
+                    if let Some(volume) = guarded_volume
                         && let Some(reading) =
                             self.read_write_loss(index, volume, response_timeout).await?
                     {
                         request = request.header(WRITE_LOSS_HEADER, reading);
-                    } else if age_proof != AgeProof::Omitted
-                        && let Some(clock) = self.read_server_clock(index, response_timeout).await?
-                    {
-                        request = request.header(SERVER_CLOCK_HEADER, clock);
-                    } else if age_proof == AgeProof::IncludedWithToken {
-                        self.require_token_support(index, response_timeout).await?;
                     }
                     let age = started_at.elapsed().as_millis() as u64;
                     self.send_attempt(request.header(REQUEST_AGE_HEADER, age), response_timeout)
@@ -263,37 +229,6 @@ impl Client {
         };
         let info = read_json::<WriteLossInfo>(response, response_timeout).await;
         Ok(info.map_err(AttemptError::Api)?.reading)
-    }
-
-    /// Returns `None` for a server of an earlier release, or a proxy that answers by itself.
-    async fn read_server_clock(
-        &self,
-        endpoint_index: usize,
-        response_timeout: Duration,
-    ) -> Result<Option<HeaderValue>, AttemptError> {
-        let request = self.http.get(format!("{}livez", self.endpoints[endpoint_index]));
-        let response = send_request(request, response_timeout).await?;
-        let clock = response.headers().get(SERVER_CLOCK_HEADER).cloned();
-        // The attempt reuses the connection, and so reaches the same server behind a load balancer.
-        receive(response_timeout, response.bytes()).await.map_err(AttemptError::Api)?;
-        Ok(clock)
-    }
-
-    /// Release 0.1.0 ignores an unknown query parameter. Only its status has no format version.
-    async fn require_token_support(
-        &self,
-        endpoint_index: usize,
-        response_timeout: Duration,
-    ) -> Result<(), AttemptError> {
-        let request = self.http.get(format!("{}v1/status", self.endpoints[endpoint_index]));
-        let response = self.send_attempt(request, response_timeout).await?;
-        let status: serde_json::Value =
-            read_json(response, response_timeout).await.map_err(AttemptError::Api)?;
-        let cause = "snapdisk 0.1.0 would ignore expected_token; call an upgraded server";
-        status
-            .get("format_version")
-            .map(drop)
-            .ok_or_else(|| AttemptError::Connect(cause.to_owned()))
     }
 
     async fn send_attempt(

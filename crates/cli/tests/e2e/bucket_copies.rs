@@ -332,7 +332,7 @@ async fn upgrade_of_the_emulator_keeps_the_tokens() {
 #[tokio::test]
 async fn upgrade_after_a_restore_by_the_previous_release_keeps_the_tokens() {
     let mut cluster = Cluster::start(0).await;
-    cluster.add_server_of_release(Some(PREVIOUS_RELEASE)).await;
+    cluster.add_server_of_release(Some("snapdisk-format-3")).await;
     assert!(cluster.add_server().await.process.terminate().await.success());
     stop_servers(&mut cluster).await;
     restore_bucket(&cluster, read_objects(&cluster, "").await).await;

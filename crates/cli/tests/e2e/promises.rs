@@ -66,24 +66,15 @@ async fn planned_moves_restarts_and_class_changes_lose_no_write() {
     expect_promises(configure, &["api.change_class"]).await;
 }
 
-async fn expect_rolling_upgrade(binary_name: &str, format_version: u16, durability: DurabilityMix) {
-    let previous = get_repository().join("target/test-tools/bin").join(binary_name);
+/// The gateways keep the previous release. The run ends with a refused start of an old server.
+#[tokio::test(flavor = "multi_thread")]
+async fn rolling_upgrade_from_the_previous_release_loses_no_write() {
+    let previous = get_repository().join("target/test-tools/bin/snapdisk-format-3");
     assert!(previous.exists(), "{previous:?} is missing; run scripts/build-previous-release");
     let configure = |options: &mut Options| {
         options.planned = true;
-        options.durability = durability;
+        options.durability = DurabilityMix::Mixed;
         options.upgrade_from = Some(previous);
     };
-    let version_counter = format!("upgrade.from_format_{format_version}");
-    expect_promises(configure, &["upgrade.servers", &version_counter]).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn rolling_upgrade_from_the_previous_release_loses_no_write() {
-    expect_rolling_upgrade("snapdisk-format-2", 2, DurabilityMix::Mixed).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn rolling_upgrade_from_the_first_release_loses_no_write() {
-    expect_rolling_upgrade("snapdisk-0.1.0", 1, DurabilityMix::Store).await;
+    expect_promises(configure, &["upgrade.servers", "upgrade.from_format_3"]).await;
 }

@@ -1,8 +1,5 @@
 //! Snapshots and live forks. Only a crash before the request permits a missing write.
 
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
-
 use anyhow::{Result, ensure};
 use snapdisk_api::client::Client;
 use snapdisk_api::{ApiError, ErrorCode, TokenCondition};
@@ -10,10 +7,6 @@ use snapdisk_workload::{CacheMode, SnapshotKey};
 
 use super::admin::has_code;
 use super::family::{Family, Volume};
-
-/// Half the lease. While format version 1 is active, an upgraded server refuses an older request
-/// without a token.
-const MAX_RESEND_AGE: Duration = Duration::from_millis(750);
 
 impl Family<'_> {
     /// Sends new requests until one is not refused for a change of the token.
@@ -35,28 +28,14 @@ impl Family<'_> {
                 let cache = gateway_cache.unwrap_or(CacheMode::WriteBack(export_name.clone()));
                 self.checker.set_intact_cache(key, cache);
                 let condition = TokenCondition { expected_token: Some(export_name.clone()) };
-                let is_resend_slow = AtomicBool::new(false);
-                let send = async |api: &Client| match call(api, &condition).await {
-                    // Each server that answers runs 0.1.0.
-                    Err(error)
-                        if error.message.contains("would ignore expected_token")
-                            && api.get_status().await?.format_version == 1 =>
-                    {
-                        let started_at = Instant::now();
-                        let result = call(api, &TokenCondition::default()).await;
-                        is_resend_slow
-                            .store(started_at.elapsed() >= MAX_RESEND_AGE, Ordering::Relaxed);
-                        result
-                    }
-                    result => result,
-                };
+                let send = async |api: &Client| call(api, &condition).await;
                 let result = self.load.call_api(name, send).await;
                 self.checker.finish_snapshot(key);
                 match result {
                     Err(error) if has_code(&error, ErrorCode::FailedPrecondition) => {
                         let current_name = self.get_volume_info(volume).await?.export_name;
                         ensure!(
-                            current_name != export_name || is_resend_slow.load(Ordering::Relaxed),
+                            current_name != export_name,
                             "the token is unchanged, but {error:#}"
                         );
                         self.load.report.add("refused_snapshots", 1);

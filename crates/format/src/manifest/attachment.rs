@@ -59,23 +59,13 @@ impl EndpointId {
     pub fn new(description: &str) -> Self {
         Self(crc_fast::checksum(CrcAlgorithm::Crc64Nvme, description.as_bytes()))
     }
-
-    /// Returns the different identifier that this endpoint has while format version 1 is active.
-    /// A second call reverses that.
-    pub fn convert_to_format_1(self) -> Self {
-        Self(!self.0)
-    }
 }
 
 /// A volume's current attachment or, without one, its most recent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LatestAttachment {
     pub id: AttachmentId,
-    /// A gateway of an earlier release sends none.
     pub endpoint: Option<EndpointId>,
-    /// `endpoint` is a result of [`EndpointId::convert_to_format_1`]. Earlier releases drop this field.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_endpoint_converted: bool,
     /// Part of the gateway's export name. The next attachment inherits it only if it has the same
     /// endpoint, and no write lies between the two.
     pub name_salt: u64,

@@ -19,7 +19,6 @@ use snapdisk_store::{PutOutcome, Store};
 const TAIL_ENTRY_BYTES: usize = 1 << 20;
 const MAX_CONCURRENT_UPLOADS: usize = 16;
 const MIN_RESTARTED_COPY_COUNT: usize = 2;
-const TAIL_MARKER_FORMAT_VERSION: u16 = 3;
 
 /// Reaches the members of a replica set.
 pub trait ReplicaSealer: Sync {
@@ -93,11 +92,8 @@ impl CloseError {
 
 /// Records that a complete tail of `log` is stored, for the case that its closed state is damaged.
 pub(crate) async fn create_tail_marker(store: &Store, log: LogId) -> Result<(), ObjectError> {
-    if store.is_format_active(TAIL_MARKER_FORMAT_VERSION) {
-        let key = keys::get_tail_marker_key(log);
-        store.create_immutable(&key, encode_seal(&key)).await?;
-    }
-    Ok(())
+    let key = keys::get_tail_marker_key(log);
+    Ok(store.create_immutable(&key, encode_seal(&key)).await?)
 }
 
 /// Returns an uploaded tail. `replication` must be from a state that is no longer `Open`.

@@ -162,7 +162,7 @@ impl Host {
         snapshot: Option<&str>,
         name: &str,
     ) -> Result<Manifest, ApiError> {
-        let guard = self.creator.create_loss_guard(&id.into(), std::time::Duration::MAX)?;
+        let guard = self.creator.create_loss_guard(&id.into())?;
         Ok(self.creator.fork_volume(self, id, &guard, source, snapshot, name).await?)
     }
 

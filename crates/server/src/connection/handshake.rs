@@ -8,7 +8,6 @@ use snapdisk_api::{Access, ApiError, ErrorCode, Grant, PageRequest};
 use snapdisk_blockmap::reader::SnapshotReader;
 use snapdisk_catalog::{BareName, find_content_source, find_snapshot};
 use snapdisk_cluster::{ConnectionId, Node, Phase};
-use snapdisk_format::export::compute_provisional_token;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_nbd::{ExportInfo, ServerHandshake};
@@ -193,8 +192,7 @@ impl ClientService {
                 find_content_source(&self.node.store, name.volume, name.snapshot),
                 bare_name.read_record(&self.node.store)
             )?;
-            let content_token =
-                bare_name.find_content_token(&self.node.store, &manifest, &record)?;
+            let content_token = bare_name.find_content_token(&manifest)?;
             let copy_id = self.context.cluster.bucket_copy.find_unreset_copy().await?;
             if copy_id.is_some() && record.as_ref().is_none_or(|it| it.reset_copy_id != copy_id) {
                 let cause = "the bucket is a restored or cloned copy (`snapdisk volume \
@@ -202,7 +200,6 @@ impl ClientService {
                              content may reconnect";
                 return self.refuse_bare_name(name, &bare_name, &manifest, cause);
             }
-            let is_provisional = content_token == compute_provisional_token(&manifest);
             if let Some(record) = record.as_ref().filter(|it| !it.permits_content(content_token)) {
                 if record.has_lost_client || is_last_attempt {
                     let cause = format!(
@@ -215,11 +212,11 @@ impl ClientService {
                 continue;
             }
             let (client, content) = futures::try_join!(
-                self.clients.register_client(&bare_name, content_token, is_provisional, record),
+                self.clients.register_client(&bare_name, content_token, record),
                 self.open_content(grant, name, &manifest, origin)
             )?;
             if let Some(client) = client
-                && self.is_content_unchanged(&manifest, &content, is_provisional).await?
+                && self.is_content_unchanged(&manifest, &content).await?
             {
                 return Ok((content, client));
             }
@@ -232,12 +229,11 @@ impl ClientService {
         &self,
         manifest: &Manifest,
         content: &OpenContent,
-        is_provisional: bool,
     ) -> Result<bool, ApiError> {
         Ok(match content.role {
             Role::VolumeClient { binding, .. } if binding.token != Some(manifest.token) => {
                 let current = read_manifest(&self.node.store, manifest.id).await?;
-                !is_provisional && current.get_content_token() == manifest.get_content_token()
+                current.get_content_token() == manifest.get_content_token()
             }
             _ => true,
         })

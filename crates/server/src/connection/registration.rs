@@ -61,7 +61,6 @@ impl ClientRegistry {
         &self,
         name: &BareName,
         content_token: ExportToken,
-        is_provisional: bool,
         known: StoredExportRecord,
     ) -> Result<Option<RegisteredClient>, ApiError> {
         let client = {
@@ -69,12 +68,7 @@ impl ClientRegistry {
             let entry = registrations.entry((name.clone(), content_token));
             let registration = entry.or_insert_with_key(|key| {
                 let registration = Arc::<Watch<Registration>>::default();
-                let task = self.clone().run_registration(
-                    key.clone(),
-                    registration.clone(),
-                    is_provisional,
-                    known,
-                );
+                let task = self.clone().run_registration(key.clone(), registration.clone(), known);
                 self.runtime.spawn_detached(task);
                 registration
             });
@@ -90,7 +84,6 @@ impl ClientRegistry {
         self,
         key: RegistrationKey,
         registration: Arc<Watch<Registration>>,
-        is_provisional: bool,
         known: StoredExportRecord,
     ) {
         let (runtime, store, (name, content_token)) = (&self.runtime, &self.store, &key);
@@ -100,14 +93,6 @@ impl ClientRegistry {
             stored.as_ref().is_none_or(|record| record.permits_content(*content_token))
         });
         registration.update(|registration| registration.outcome = Some(outcome));
-        if is_provisional {
-            tokio::select! {
-                biased;
-                () = registration.wait_until(|it| it.connection_count == 0) => {}
-                // After a failure, the name needs a reset after the next failover.
-                _ = Box::pin(name.replace_provisional_token(runtime, store)) => {}
-            }
-        }
         let has_lost_client = loop {
             registration.wait_until(|registration| registration.connection_count == 0).await;
             let mut registrations = self.registrations.lock();

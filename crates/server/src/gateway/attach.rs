@@ -17,10 +17,6 @@ impl VolumeRequest for AttachVolume {
     type Handler = Cluster;
     type Response = Result<Attached, Refusal>;
 
-    fn needs_unused_volume(&self) -> bool {
-        !self.0.is_forced
-    }
-
     async fn execute(
         self,
         cluster: &Cluster,

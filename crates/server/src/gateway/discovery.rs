@@ -1,24 +1,13 @@
 //! Selects the server addresses that a gateway uses for failover.
 
 use snapdisk_cluster::Cluster;
-use snapdisk_format::manifest::Incarnation;
 
 /// The number of members that a gateway is told about. It only needs one that is alive.
 const REPORTED_SERVER_COUNT: usize = 8;
 
 /// Different seeds give different members, which spreads the gateways of a failed server.
 pub(super) fn sample_server_addresses(cluster: &Cluster, seed: u64) -> Vec<String> {
-    sample_addresses(cluster, &cluster.membership.get_members(), seed)
-}
-
-/// For a gateway that has yet to attach: an older server would not wait for the volume's clients.
-pub(super) fn sample_upgraded_addresses(cluster: &Cluster, seed: u64) -> Vec<String> {
-    let mut members = cluster.membership.get_members().to_vec();
-    members.retain(|member| !cluster.membership.may_be_outdated(member));
-    sample_addresses(cluster, &members, seed)
-}
-
-fn sample_addresses(cluster: &Cluster, members: &[Incarnation], seed: u64) -> Vec<String> {
+    let members = cluster.membership.get_members();
     let start = (seed % members.len().max(1) as u64) as usize;
     // Neighbours in the ring share the load of a takeover, and so they may fail together.
     let step = members.len().div_ceil(REPORTED_SERVER_COUNT);

@@ -35,7 +35,7 @@ use crate::connection::{ConnectionContext, ConnectionError, SocketMonitor};
 use crate::export::{Export, ExportSource};
 pub(crate) use attach::AttachVolume;
 use authorization::{authorize_call, authorize_volume_id, get_call_subject, is_relocation_allowed};
-use discovery::sample_upgraded_addresses;
+use discovery::sample_server_addresses;
 use link::{get_progress, serve_link};
 use refusal::{convert_api_error, convert_attachment_error, convert_volume_error};
 pub(crate) use sector_size::RecordSectorSize;
@@ -185,10 +185,7 @@ impl GatewayService {
             token: manifest.token,
             snapshot: snapshot.map(|snapshot| snapshot.id),
             sector_size: Some(snapshot.map_or(manifest.sector_size, |it| it.sector_size)),
-            servers: sample_upgraded_addresses(
-                &self.context.cluster,
-                self.node.runtime.random_u64(),
-            ),
+            servers: sample_server_addresses(&self.context.cluster, self.node.runtime.random_u64()),
         })
     }
 
@@ -309,15 +306,9 @@ impl GatewayService {
         }
         let AttachRequest { volume, attachment, holder, is_forced, .. } = request.clone();
         let credential = &grant.name;
-        let needs_salt = request.endpoint.is_some() && !self.node.store.is_format_active(2);
         let mut result = self.route_attach_request(request).await;
         match &mut result {
-            Ok(attached) => {
-                // In format version 1, an owner of an earlier release records no other writer.
-                let is_outdated = self.context.cluster.membership.may_be_outdated(&attached.owner);
-                if needs_salt && (is_outdated || attached.name_salt == 0) {
-                    attached.name_salt = attachment.0;
-                }
+            Ok(_) => {
                 tracing::info!(%volume, %attachment, holder, credential, peer, is_forced, "accepted an attach");
             }
             Err(Refusal::Rejected(cause)) => {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use snapdisk_cluster::Node;
-use snapdisk_format::catalog::{SNAPSHOT_LEASE_FORMAT_VERSION, SnapshotLease, get_volume_prefix};
+use snapdisk_format::catalog::{SnapshotLease, get_volume_prefix};
 use snapdisk_format::manifest::{Manifest, Snapshot, SnapshotKind};
 use snapdisk_format::{SnapshotId, VolumeId};
 use snapdisk_protocol::gateway::Refusal;
@@ -66,12 +66,10 @@ async fn renew_lease(
     let Node { runtime, store, .. } = &*node;
     loop {
         let (started_at, mut interval) = (runtime.now(), RETRY_INTERVAL);
-        if store.is_format_active(SNAPSHOT_LEASE_FORMAT_VERSION) {
-            let key = SnapshotLease::new(volume, snapshot, runtime.get_unix_time()).get_key();
-            match store.create_immutable(&key, Default::default()).await {
-                Ok(()) => interval = SnapshotLease::RENEWAL_INTERVAL,
-                Err(error) => tracing::warn!(%error, "cannot renew the lease of a snapshot"),
-            }
+        let key = SnapshotLease::new(volume, snapshot, runtime.get_unix_time()).get_key();
+        match store.create_immutable(&key, Default::default()).await {
+            Ok(()) => interval = SnapshotLease::RENEWAL_INTERVAL,
+            Err(error) => tracing::warn!(%error, "cannot renew the lease of a snapshot"),
         }
         attempt_ended.notify_one();
         runtime.sleep_until(started_at + interval).await;

@@ -10,7 +10,7 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use snapdisk_api::{
     ApiError, ErrorCode, LossReading, ObservedLoss, REQUEST_AGE_HEADER, RequestContext, RequestId,
-    SERVER_CLOCK_HEADER, TokenCondition, WRITE_LOSS_HEADER,
+    TokenCondition, WRITE_LOSS_HEADER,
 };
 use tokio::time::Instant;
 use utoipa::openapi::path::{Parameter, ParameterBuilder, ParameterIn};
@@ -36,13 +36,10 @@ impl<S: Send + Sync> FromRequestParts<S> for Attempt {
             .map_err(IntoResponse::into_response)?;
         let (Extension(ReceiptTime(received_at)), Extension(clock)) =
             <(Extension<_>, Extension<Arc<ServerClock>>)>::from_request_parts(parts, state).await?;
-        let reading = parts.headers.get(SERVER_CLOCK_HEADER).and_then(|value| value.to_str().ok());
-        // A reading says nothing about earlier attempts, so it counts only with a stated age.
-        let reading = reading.filter(|_| parts.headers.contains_key(REQUEST_AGE_HEADER));
         let observed_loss = parse_loss_reading(&parts.headers)
             .map_err(IntoResponse::into_response)?
             .map(|reading| ObservedLoss { reading, request_age: age });
-        let age = age.saturating_add(clock.compute_max_delay(reading, received_at.elapsed()));
+        let age = age.saturating_add(clock.compute_max_delay(received_at.elapsed()));
         Ok(Self(RequestContext { id, age, expected_token, observed_loss }))
     }
 }
@@ -54,13 +51,6 @@ impl IntoParams for Attempt {
             .parameter_in(ParameterIn::Header)
             .description(Some("The time since the call's first attempt began."))
             .schema(Some(u64::schema()));
-        let clock = ParameterBuilder::new()
-            .name(SERVER_CLOCK_HEADER)
-            .parameter_in(ParameterIn::Header)
-            .description(Some(
-                "This header of the server's `/livez`, read before the age was measured.",
-            ))
-            .schema(Some(String::schema()));
         let loss = ParameterBuilder::new()
             .name(WRITE_LOSS_HEADER)
             .parameter_in(ParameterIn::Header)
@@ -69,7 +59,7 @@ impl IntoParams for Attempt {
             ))
             .schema(Some(String::schema()));
         let mut parameters = TokenCondition::into_params(get_location);
-        parameters.extend([age.build(), clock.build(), loss.build()]);
+        parameters.extend([age.build(), loss.build()]);
         parameters
     }
 }

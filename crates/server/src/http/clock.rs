@@ -13,17 +13,14 @@ const TICK_COUNT: usize = (MAX_REQUEST_DELAY.as_secs() / TICK_INTERVAL.as_secs()
 
 pub struct ServerClock {
     runtime: Runtime,
-    /// Distinguishes the readings of this process from those of any other.
-    id: u64,
-    origin: Instant,
     /// The latest ticks, oldest first. A paused process has none, so they span its pauses too.
     ticks: Mutex<VecDeque<Instant>>,
 }
 
 impl ServerClock {
     pub fn new(runtime: Runtime) -> Arc<Self> {
-        let (id, origin) = (runtime.random_u64(), runtime.now());
-        Arc::new(Self { runtime, id, origin, ticks: Mutex::new([origin; TICK_COUNT].into()) })
+        let ticks = Mutex::new([runtime.now(); TICK_COUNT].into());
+        Arc::new(Self { runtime, ticks })
     }
 
     pub async fn record_ticks(self: Arc<Self>) {
@@ -35,24 +32,11 @@ impl ServerClock {
         }
     }
 
-    pub fn format_reading(&self) -> String {
-        format!("{}-{}", self.id, (self.runtime.now() - self.origin).as_micros())
-    }
-
-    /// Returns an upper bound on the time since a request was sent. It was read `wait_duration`
-    /// ago, and sent after `reading`, which counts only if it is from this process.
-    pub fn compute_max_delay(&self, reading: Option<&str>, wait_duration: Duration) -> Duration {
-        reading.and_then(|reading| self.measure_reading_age(reading)).unwrap_or_else(|| {
-            let oldest_tick = self.ticks.lock()[0];
-            (self.runtime.now() - oldest_tick).max(MAX_REQUEST_DELAY) + wait_duration
-        })
-    }
-
-    fn measure_reading_age(&self, reading: &str) -> Option<Duration> {
-        let (_, microseconds) =
-            reading.split_once('-').filter(|(id, _)| id.parse() == Ok(self.id))?;
-        (self.runtime.now() - self.origin)
-            .checked_sub(Duration::from_micros(microseconds.parse().ok()?))
+    /// Returns an upper bound on the time since a request was sent. The server read the request
+    /// `wait_duration` ago.
+    pub fn compute_max_delay(&self, wait_duration: Duration) -> Duration {
+        let oldest_tick = self.ticks.lock()[0];
+        (self.runtime.now() - oldest_tick).max(MAX_REQUEST_DELAY) + wait_duration
     }
 }
 
@@ -61,20 +45,6 @@ mod tests {
     use snapdisk_sim_runtime::Simulation;
 
     use super::*;
-
-    #[test]
-    fn only_a_reading_of_this_process_shortens_the_delay() {
-        Simulation::run(1, async |simulation| {
-            let [clock, other_clock] = [(); 2].map(|()| ServerClock::new(simulation.get_runtime()));
-            let (reading, other_reading) = (clock.format_reading(), other_clock.format_reading());
-            clock.runtime.sleep(TICK_INTERVAL).await;
-            assert_eq!(clock.compute_max_delay(Some(&reading), Duration::ZERO).as_secs(), 1);
-            let future_reading = format!("{}-99000000", clock.id);
-            for reading in [None, Some(&*other_reading), Some(&future_reading), Some("")] {
-                assert_eq!(clock.compute_max_delay(reading, Duration::ZERO), MAX_REQUEST_DELAY);
-            }
-        });
-    }
 
     #[test]
     fn delay_includes_a_recent_pause_of_the_process() {
@@ -86,11 +56,10 @@ mod tests {
             runtime.sleep(pause).await;
             process.resume();
             runtime.sleep(MAX_REQUEST_DELAY / 2).await;
-            assert!(clock.compute_max_delay(None, Duration::ZERO) > pause);
+            assert!(clock.compute_max_delay(Duration::ZERO) > pause);
             runtime.sleep(MAX_REQUEST_DELAY).await;
             assert!(
-                clock.compute_max_delay(None, Duration::ZERO)
-                    < MAX_REQUEST_DELAY + 2 * TICK_INTERVAL
+                clock.compute_max_delay(Duration::ZERO) < MAX_REQUEST_DELAY + 2 * TICK_INTERVAL
             );
         });
     }

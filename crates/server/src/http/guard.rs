@@ -230,7 +230,7 @@ mod tests {
     use futures::FutureExt;
     use hyper::service::Service;
     use hyper_util::service::TowerToHyperService;
-    use snapdisk_api::{REQUEST_AGE_HEADER, SERVER_CLOCK_HEADER};
+    use snapdisk_api::{MAX_REQUEST_DELAY, REQUEST_AGE_HEADER};
     use snapdisk_emulator::MemoryStore;
     use snapdisk_store::{Store, StoreConfig};
 
@@ -276,11 +276,9 @@ mod tests {
         let clock = ServerClock::new(create_runtime());
         let router = Router::new()
             .route("/v1/volumes/a/snapshots", post(get_age))
-            .layer(Extension(clock.clone()))
+            .layer(Extension(clock))
             .layer(middleware::from_fn_with_state(guard.clone(), admit_request));
-        let request = Request::post("/v1/volumes/a/snapshots")
-            .header(REQUEST_AGE_HEADER, 1000)
-            .header(SERVER_CLOCK_HEADER, clock.format_reading());
+        let request = Request::post("/v1/volumes/a/snapshots").header(REQUEST_AGE_HEADER, 1000);
         let call = TowerToHyperService::new(router).call(request.body(Body::empty()).unwrap());
         let release = async {
             tokio::time::sleep(Duration::from_millis(100)).await;
@@ -288,7 +286,10 @@ mod tests {
         };
         let (response, ()) = tokio::join!(biased; call, release);
         let body = to_bytes(response.unwrap().into_body(), MAX_BODY_BYTES).await.unwrap();
-        let age_milliseconds: u64 = serde_json::from_slice(&body).unwrap();
-        assert!(age_milliseconds >= 1100, "the age is {age_milliseconds} ms");
+        let age_milliseconds: u128 = serde_json::from_slice(&body).unwrap();
+        assert!(
+            age_milliseconds >= MAX_REQUEST_DELAY.as_millis() + 1100,
+            "the age is {age_milliseconds} ms"
+        );
     }
 }

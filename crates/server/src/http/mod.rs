@@ -16,13 +16,12 @@ mod snapshots;
 mod temporary;
 mod volumes;
 
-use std::future::ready;
 use std::io;
 use std::sync::Arc;
 
 use axum::routing::get;
 use axum::{Extension, Json, Router, middleware};
-use snapdisk_api::{ApiError, IDEMPOTENCY_KEY_HEADER, SERVER_CLOCK_HEADER};
+use snapdisk_api::{ApiError, IDEMPOTENCY_KEY_HEADER};
 use snapdisk_security::ServerCredentials;
 use snapdisk_store::CountingStore;
 use tokio::net::TcpListener;
@@ -66,7 +65,7 @@ pub async fn serve_api(
         .route("/metrics", get(metrics::get_metrics).with_state(registry))
         .layer(middleware::from_fn_with_state(server.clone(), guard::register_keyless_request))
         .layer(Extension(credentials.clone()))
-        .layer(Extension(clock.clone()))
+        .layer(Extension(clock))
         .layer(middleware::from_fn_with_state(guard, guard::admit_request))
         .layer(middleware::from_fn_with_state(
             server.cluster.node.clone(),
@@ -75,10 +74,7 @@ pub async fn serve_api(
         // Probes need no token, and answer also when the server is at its request limit.
         .route("/healthz", get(cluster::check_health))
         .route("/readyz", get(cluster::check_readiness))
-        .route(
-            "/livez",
-            get(move || ready(([(SERVER_CLOCK_HEADER, clock.format_reading())], "ok\n"))),
-        )
+        .route("/livez", get(async || "ok\n"))
         .with_state(server);
     listener::serve_connections(listener, credentials, router).await
 }

@@ -23,9 +23,6 @@ use snapdisk_volume::volume::Volume;
 use super::VolumeOperations;
 use crate::edit_router::EditRouter;
 
-/// The first format version whose servers know [`GetLastWriteLoss`].
-const LOSS_QUERY_FORMAT_VERSION: u16 = 3;
-
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct GetLastWriteLoss {
     min_epoch: Epoch,
@@ -35,11 +32,6 @@ impl VolumeRequest for GetLastWriteLoss {
     const NAME: &str = "GetLastWriteLoss";
     type Handler = EditRouter;
     type Response = WriteLoss;
-
-    /// The release by an outdated owner records the age that it has measured.
-    fn needs_upgraded_owner(&self) -> bool {
-        true
-    }
 
     async fn execute(self, _: &EditRouter, volume: &Volume) -> Result<WriteLoss, OwnerError> {
         // A replaced owner has an earlier loss, for which every guard would refuse the request.
@@ -113,12 +105,9 @@ impl Router for GuardedRouter<'_> {
 }
 
 impl VolumeOperations {
-    /// Returns `None` if the volume has no reading: during an upgrade, or if it is missing or
+    /// Returns `None` if the volume has no reading, because it is missing or
     /// damaged. The caller's next call reports such an error, or returns its earlier result.
     pub async fn read_write_loss(&self, name: &str) -> Result<Option<LossReading>, ApiError> {
-        if !self.node.store.is_format_active(LOSS_QUERY_FORMAT_VERSION) {
-            return Ok(None);
-        }
         match Box::pin(self.find_current_loss(name)).await {
             Err(error @ CatalogError::Unavailable(_)) => Err(error.into()),
             result => Ok(result.ok().flatten()),
@@ -169,9 +158,7 @@ impl VolumeOperations {
         &self,
         context: &RequestContext,
     ) -> Result<LossGuard, ApiError> {
-        let guard =
-            self.creator.create_loss_guard(context, self.node.engine_config.lease_duration)?;
-        let guard = guard.with_unrecorded_losses(!self.node.store.is_format_active(2));
+        let guard = self.creator.create_loss_guard(context)?;
         let guard = guard.with_loss_source(self.create_loss_source());
         let earlier_logs = self.node.get_latest_engine().list_earlier_logs();
         Ok(guard
@@ -190,20 +177,6 @@ impl VolumeOperations {
             let edit = Edit::User(context.id, edit.clone());
             edit_named_volume(&self.node.runtime, &self.node.store, &router, name, edit)
         };
-        let (id, outcome) =
-            self.creator.run_request(&self.edit_router, context.id, name, attempt).await?;
-        // An owner of an earlier release ignores `expected_token`.
-        if let Some(snapshot) = &outcome
-            && let Some((token, expected)) = snapshot.token.zip(router.guard.get_expected_token())
-            && token != expected
-        {
-            let message = format!(
-                "an outdated server has created snapshot {name}@{} with token {token}, although \
-                 expected_token is {expected}; it may lack writes to that export",
-                snapshot.name
-            );
-            return Err(CatalogError::Internal(message).into());
-        }
-        Ok((id, outcome))
+        Ok(self.creator.run_request(&self.edit_router, context.id, name, attempt).await?)
     }
 }

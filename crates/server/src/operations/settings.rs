@@ -43,14 +43,18 @@ impl VolumeOperations {
             single_writer,
         } = request;
         let sector_size = decode_sector_size(sector_size_bytes)?;
-        self.require_format(request_id, name, 2, "a change of a volume's settings").await?;
         if sector_size.is_some() {
-            let version = Feature::FixedSectorSize.get_format_version();
-            self.require_format(request_id, name, version, "a change of the sector size").await?;
+            self.require_feature(
+                request_id,
+                name,
+                Feature::FixedSectorSize,
+                "a change of the sector size",
+            )
+            .await?;
         }
         if single_writer == Some(true) {
-            let version = Feature::SingleWriter.get_format_version();
-            self.require_format(request_id, name, version, "a single-writer volume").await?;
+            self.require_feature(request_id, name, Feature::SingleWriter, "a single-writer volume")
+                .await?;
         }
         validate_limit("max_iops", max_iops, MIN_IOPS_LIMIT)?;
         validate_limit("max_bandwidth", max_bandwidth, MIN_BANDWIDTH_LIMIT)?;
@@ -64,44 +68,37 @@ impl VolumeOperations {
         self.edit_and_describe(request_id, name, UserEdit::Configure(settings)).await
     }
 
-    pub(super) async fn define_new_volume<'a>(
-        &self,
-        request_id: RequestId,
-        name: &'a str,
-        durability: Option<DurabilityClass>,
-    ) -> Result<NewVolume<'a>, ApiError> {
-        if durability == Some(DurabilityClass::Replicated) {
-            self.require_format(request_id, name, 2, "durability `replicated`").await?;
-        }
-        let mut volume = NewVolume::from(name);
-        volume.settings.durability = durability.map(decode_durability);
-        Ok(volume)
-    }
-
-    /// A server of a format before `version` would ignore or drop the setting `feature`.
-    async fn require_format(
+    /// Refuses the request until `feature` is active. `description` names it in the error.
+    async fn require_feature(
         &self,
         request_id: RequestId,
         name: &str,
-        version: u16,
-        feature: &str,
+        feature: Feature,
+        description: &str,
     ) -> Result<(), ApiError> {
         let store = &self.node.store;
         let check = || async {
-            if store.get_format_version() < version {
+            if !store.is_feature_active(feature) {
                 // Another server may have seen the activation, and executed an earlier attempt.
                 self.cluster_settings.get_settings().await?;
             }
-            if store.get_format_version() >= version {
+            if store.is_feature_active(feature) {
                 return Ok(());
             }
             let message = format!(
-                "{feature} needs format version {version}, but version {} is active; \
+                "{description} needs format version {}, but version {} is active; \
                  `snapdisk status` names the servers to upgrade",
+                feature.get_format_version(),
                 store.get_format_version()
             );
             Err(ApiError::new(ErrorCode::FailedPrecondition, message))
         };
         self.creator.run_attempt(&self.edit_router, request_id, name, check).await
     }
+}
+
+pub(super) fn define_new_volume(name: &str, durability: Option<DurabilityClass>) -> NewVolume<'_> {
+    let mut volume = NewVolume::from(name);
+    volume.settings.durability = durability.map(decode_durability);
+    volume
 }

@@ -12,7 +12,7 @@ use snapdisk_format::manifest::{Manifest, RequestResult, Schedule, SectorSize, S
 use snapdisk_records::read_manifest;
 
 use super::VolumeOperations;
-use super::settings::decode_sector_size;
+use super::settings::{decode_sector_size, define_new_volume};
 use super::snapshots::require_snapshot;
 use crate::durability::encode_durability;
 use crate::export_uri::format_export_uri;
@@ -37,7 +37,7 @@ impl VolumeOperations {
         let default_sector_size = (!is_temporary)
             .then(|| SectorSizeRecord::new(SectorSize::get_default(*size_bytes), false));
         let sector_size = decode_sector_size(*sector_size_bytes)?.or(default_sector_size);
-        let mut volume = self.define_new_volume(request_id, name, *durability).await?;
+        let mut volume = define_new_volume(name, *durability);
         volume.is_temporary = is_temporary;
         volume.settings.sector_size = sector_size;
         let attempt = || self.creator.create_volume(request_id, volume, *size_bytes);
@@ -59,7 +59,7 @@ impl VolumeOperations {
             return Err(ApiError::new(ErrorCode::InvalidArgument, message));
         }
         let (request_id, guard) = (context.id, self.create_loss_guard(&context)?);
-        let volume = self.define_new_volume(request_id, &name, durability).await?;
+        let volume = define_new_volume(&name, durability);
         let attempt = || {
             self.creator.fork_volume(
                 &self.edit_router,

@@ -2,19 +2,15 @@
 
 use std::sync::Arc;
 
-use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_emulator::MemoryStore;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{LogId, ReplicaId};
-use snapdisk_nbd::option::ReplyType;
-use snapdisk_nbd::{HandshakeEvent, ServerHandshake};
 use snapdisk_protocol::gateway::{Call, Refusal, Resolved};
 use snapdisk_protocol::{
     CallError, Introduction, PeerClient, Service, call_service, dial_member, dial_server,
     send_introduction,
 };
 use snapdisk_replica::ReplicaCall;
-use snapdisk_runtime::Task;
 use snapdisk_store::{PutCondition, StoreBackend};
 
 use crate::harness::*;
@@ -41,30 +37,6 @@ async fn start_second_cluster(cluster: &mut Cluster, copy: Arc<MemoryStore>) {
     let original = std::mem::replace(&mut cluster.objects, copy);
     cluster.nodes.push(cluster.start_node(1).await);
     cluster.objects = original;
-}
-
-/// Relays calls from the address `legacy` to `server-0`, like a release without introductions.
-fn start_legacy_proxy(cluster: &Cluster) -> Task<()> {
-    let (listener, runtime) = (cluster.network.listen("legacy", "legacy"), cluster.runtime.clone());
-    let network = cluster.network.get_host_network("legacy");
-    cluster.runtime.spawn(async move {
-        while let Ok(connection) = listener.accept().await {
-            let mut server = dial_server(&*network, "server-0").await.unwrap();
-            runtime.spawn_detached(async move {
-                let Ok(mut caller) = ServerHandshake::start(connection).await else { return };
-                while let Ok(Some(HandshakeEvent::Other { code, data })) = caller.read_event().await
-                {
-                    if code == Service::Introduction.get_option_code() {
-                        caller.reject(ReplyType::ERR_UNSUP, "unknown option").await.ok();
-                        continue;
-                    }
-                    server.send_option(code, &data).await.unwrap();
-                    let reply = server.read_reply(code).await.unwrap();
-                    caller.send_reply(reply.reply_type, &reply.data).await.ok();
-                }
-            });
-        }
-    })
 }
 
 #[test]
@@ -135,33 +107,13 @@ fn pooled_connection_carries_no_call_to_another_incarnation() {
 }
 
 #[test]
-fn peer_that_names_no_cluster_is_refused_after_the_upgrade() {
+fn peer_that_names_no_cluster_is_refused() {
     run_cluster(1, async |cluster| {
         let network = cluster.network.get_host_network("peer");
         let mut handshake = dial_server(&*network, "server-0").await.unwrap();
         let request = Request::Server(Box::new(Request::Drain([])));
         let error = call_service::<()>(&mut handshake, Service::Peer, &request).await.unwrap_err();
-        assert!(error.to_string().contains("no server of the caller's release"), "{error}");
-    });
-}
-
-#[test]
-fn server_without_introductions_is_usable_and_its_incarnation_is_checked() {
-    run_cluster(1, async |cluster| {
-        let _clients = cluster.connect_new_volumes(0, 1).await;
-        let _proxy = start_legacy_proxy(cluster);
-        let owner = cluster.read_manifest("v0").await.owner.unwrap();
-        let network = cluster.network.get_host_network("caller");
-        let dial_proxy = async |log| {
-            let member = Incarnation { log, address: "legacy".into(), ..owner.clone() };
-            dial_member(&*network, owner.log, &member).await
-        };
-        assert!(dial_proxy(owner.log).await.is_ok());
-        assert!(matches!(dial_proxy(LogId(1)).await, Err(CallError::WrongRecipient(_))));
-
-        let config = GatewayConfig::new("v0", vec!["legacy".into()], "gateway");
-        let gateway = NbdGateway::attach(cluster.runtime.clone(), network.clone(), config).await;
-        gateway.unwrap().detach().await.unwrap();
+        assert!(error.to_string().contains("has no cluster_log"), "{error}");
     });
 }
 
@@ -174,7 +126,7 @@ fn copy_can_neither_create_nor_seal_a_replica_of_the_original() {
         let get_incarnation = async |name: &str| {
             let mut handshake = dial_server(&*network, name).await.unwrap();
             let log = send_introduction(&mut handshake, Introduction::default()).await;
-            Incarnation { log: log.unwrap().unwrap(), name: name.into(), address: name.into() }
+            Incarnation { log: log.unwrap(), name: name.into(), address: name.into() }
         };
         let (member, caller) =
             (get_incarnation("server-0").await, get_incarnation("server-1").await);

@@ -60,7 +60,7 @@ async fn is_attempt_accepted(
 ) -> bool {
     let age = Duration::from_millis(age_ms);
     let context = RequestContext { age, ..RequestId(request_id).into() };
-    let guard = creator.create_loss_guard(&context, LEASE_DURATION).unwrap();
+    let guard = creator.create_loss_guard(&context).unwrap();
     match guard.with_loss_source(ManifestLossSource).check_manifest(manifest).await {
         Err(CatalogError::FailedPrecondition(_)) => false,
         result => result.map(|_| true).unwrap(),

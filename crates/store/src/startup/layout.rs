@@ -189,14 +189,15 @@ pub async fn read_store_id(store: &Store) -> Result<u64, StartupFailure> {
     Ok(read_record::<Identity>(store, IDENTITY_KEY).await?.value.map_or(0, |it| it.id))
 }
 
-/// Makes older releases refuse to start. They read every shard's layout, so one copy suffices.
-pub async fn raise_layout_version(store: &Store) -> Result<(), StartupFailure> {
+/// Makes the releases before format `version` refuse to start. They read every shard's layout, so
+/// one copy suffices.
+pub async fn raise_layout_version(store: &Store, version: u16) -> Result<(), StartupFailure> {
     while let StoredRecord { value, object: Some(object) } = read_record(store, LAYOUT_KEY).await? {
         let layout: Layout = value.ok_or(StartupFailure::CorruptLayout)?;
-        if get_frame_version(&object.bytes) == FORMAT_VERSION {
+        if get_frame_version(&object.bytes) >= version {
             break;
         }
-        let bytes = layout.encode_with_version(LAYOUT_KEY, FORMAT_VERSION);
+        let bytes = layout.encode_with_version(LAYOUT_KEY, version);
         store.compare_and_swap(LAYOUT_KEY, Some(&object.etag), bytes).await?;
     }
     Ok(())

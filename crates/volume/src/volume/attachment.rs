@@ -184,8 +184,7 @@ impl Volume {
         let edit = |manifest: &mut Manifest| {
             let (attachment, endpoint) = next.clone().unzip();
             let ended = std::mem::replace(&mut manifest.attachment, attachment);
-            let may_lose_record = !self.0.context.store.is_format_active(2);
-            update_latest_attachment(manifest, ended.as_ref(), endpoint.flatten(), may_lose_record);
+            update_latest_attachment(manifest, ended.as_ref(), endpoint.flatten());
             manifest.token = ExportToken(self.0.context.runtime.random_u64());
             if ended.is_some() && !matches!(detach_kind, DetachKind::Clean { .. }) {
                 manifest.gateway_token = Some(manifest.token);
@@ -218,55 +217,36 @@ impl Volume {
 }
 
 /// Records the start of the manifest's attachment or, if it has none, the end of `ended`.
-///
-/// A server of format version 1 drops the record, and the salt then returns to zero. So with
-/// `may_lose_record`, no gateway with an endpoint gets that salt.
 fn update_latest_attachment(
     manifest: &mut Manifest,
     ended: Option<&Attachment>,
     endpoint: Option<EndpointId>,
-    may_lose_record: bool,
 ) {
     let Some(attachment) = &manifest.attachment else {
         if let Some(ended) = ended {
-            // In format version 1, earlier releases drop the record, or leave a previous one.
+            // A manifest of format version 1 has no record, or that of a previous attachment.
             manifest.latest_attachment.take_if(|latest| latest.id != ended.position.attachment);
             let latest = manifest.latest_attachment.get_or_insert(LatestAttachment {
                 id: ended.position.attachment,
                 endpoint: None,
-                is_endpoint_converted: false,
                 name_salt: 0,
                 end_sequence: None,
             });
             latest.end_sequence = Some(manifest.covered_sequence);
-            if !may_lose_record && std::mem::take(&mut latest.is_endpoint_converted) {
-                latest.endpoint = latest.endpoint.map(EndpointId::convert_to_format_1);
-            }
         }
         return;
     };
     let id = attachment.position.attachment;
-    // After the activation, an older owner would record another attachment's end in this record.
-    let endpoint = endpoint.map(|it| if may_lose_record { it.convert_to_format_1() } else { it });
-    // Without a record, any write may have followed an attachment of format version 1. A gateway
-    // without an endpoint ignores the salt, so its upgraded successor must inherit none.
+    // Without a record, any write may have followed an attachment of format version 1.
     let is_written = manifest.covered_sequence > WriteSequence(0);
     let first_salt = if is_written && endpoint.is_some() { id.0 } else { 0 };
     let name_salt = manifest.latest_attachment.as_ref().map_or(first_salt, |latest| {
-        // A gateway of an earlier release has no endpoint, and its client survives its upgrade.
-        let is_same_endpoint = latest.endpoint.is_none() || latest.endpoint == endpoint;
+        let is_same_endpoint = latest.endpoint == endpoint;
         let is_unchanged = latest.end_sequence == Some(manifest.covered_sequence);
         if is_same_endpoint && is_unchanged { latest.name_salt } else { id.0 }
     });
-    let needs_salt = name_salt == 0 && may_lose_record && endpoint.is_some();
-    let name_salt = if needs_salt { id.0 } else { name_salt };
-    manifest.latest_attachment = Some(LatestAttachment {
-        id,
-        endpoint,
-        is_endpoint_converted: may_lose_record && endpoint.is_some(),
-        name_salt,
-        end_sequence: None,
-    });
+    manifest.latest_attachment =
+        Some(LatestAttachment { id, endpoint, name_salt, end_sequence: None });
 }
 
 fn check_not_refused(state: &State, request_id: RequestId) -> Result<(), VolumeError> {

@@ -357,9 +357,7 @@ impl Volume {
             runtime.mark_coverage("detach_awaited_earlier_lease");
             runtime.sleep_until(earlier_lease_expiry).await;
         }
-        if context.store.is_format_active(2) {
-            self.0.state.update(|state| state.record_exclusivity(&mut next, runtime.now()));
-        }
+        self.0.state.update(|state| state.record_exclusivity(&mut next, runtime.now()));
         if next != manifest.value {
             next.advance_version(runtime);
             next.record_superseded_result(&manifest);

@@ -45,13 +45,9 @@ impl Volume {
 
     /// Runs after a gateway's link has opened, so that its first link waits for no CAS.
     pub(super) fn start_exclusivity(&self) {
-        if self.0.context.store.is_format_active(2)
-            && self.0.state.read(|state| {
-                state.is_gateway_connected()
-                    && !state.has_plain_session()
-                    && !state.may_be_exclusive()
-            })
-        {
+        if self.0.state.read(|state| {
+            state.is_gateway_connected() && !state.has_plain_session() && !state.may_be_exclusive()
+        }) {
             let volume = self.clone();
             self.spawn_until_ended(async move { drop(volume.store_exclusivity().await) });
         }

@@ -19,8 +19,6 @@ use snapdisk_store::ClockStop;
 
 use super::volume_order::WriteHistories;
 
-/// The servers of earlier versions do not know [`ReadClock`].
-const CLOCK_QUERY_FORMAT_VERSION: u16 = 3;
 /// One peer may fail, or be paused together with this server.
 const PEER_COUNT: usize = 2;
 /// The sampling period while a volume of this server has several plain connections.
@@ -113,13 +111,12 @@ impl PeerClocks {
     }
 
     async fn sample_clock(&self, index: usize, histories: &WriteHistories) {
-        let Node { runtime, store, .. } = &*self.node;
+        let runtime = &self.node.runtime;
         let mut due_at = Instant::default();
         loop {
             let own_log = self.node.get_latest_engine().get_incarnation().log;
             let peer = iterate_ring(&self.membership.get_members(), own_log).nth(index).cloned();
             if let Some(peer) = peer
-                && store.is_format_active(CLOCK_QUERY_FORMAT_VERSION)
                 && peer.address != self.node.nbd_address
                 && self.membership.is_compatible(&peer)
                 && (runtime.now() >= due_at || histories.has_shared_volume())

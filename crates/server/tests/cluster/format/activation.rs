@@ -1,42 +1,38 @@
-//! A bucket of version 1 stays at that version while a server of its release may be running.
+//! A bucket keeps the format version of the previous release while such a server may be running.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_api::{
-    ClusterStatus, CreateSnapshotRequest, CreateVolumeRequest, DurabilityClass, ErrorCode,
-    ForkVolumeRequest, RequestContext, RequestId, UpdateVolumeRequest,
+    ClusterStatus, CreateSnapshotRequest, CreateVolumeRequest, ErrorCode, RequestContext, RequestId,
 };
 use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_blockmap::object_cache::{ObjectCache, ObjectCacheConfig};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord};
 use snapdisk_format::envelope::{Record, get_frame_version};
-use snapdisk_format::{BASE_FORMAT_VERSION, FORMAT_VERSION, keys};
-use snapdisk_runtime::Listener;
+use snapdisk_format::{FORMAT_VERSION, MIN_ACTIVE_FORMAT_VERSION, keys};
+use snapdisk_runtime::{Listener, Runtime};
 use snapdisk_server::{Server, ServerConfig};
 use snapdisk_store::{PutCondition, Store, StoreBackend, StoreConfig};
 use snapdisk_volume::{Engine, EngineConfig};
 
 use super::bucket::Bucket;
 use crate::harness::{Cluster, create_block, get_write_back_name, run_configured_cluster};
-use crate::settings::{
-    LONG_RETENTION_SECONDS, SHORT_RETENTION_SERVER, add_node, count_snapshots,
-    expect_retained_count, get_settings, set_retention, shorten_settings_of_third_server,
-};
+use crate::settings::{add_node, shorten_settings_of_third_server};
 
 const OLD_ADDRESS: &str = "old";
 const OLD_ADDRESS_IN_HEXADECIMAL: &str = "6f6c64";
 const OUTDATED_SERVER_TIMEOUT_SECONDS: f64 = 120.0;
 
-/// The visible state of a server of version 1: a renewed log, an empty member object and a socket.
-struct OldServer {
-    engine: Engine,
+/// The visible state of a server of an older release: a renewed log, a member object and a socket.
+pub struct OldServer {
+    pub engine: Engine,
     _listener: Arc<dyn Listener>,
 }
 
-fn configure_server(config: &mut ServerConfig) {
+pub fn configure_server(config: &mut ServerConfig) {
     shorten_settings_of_third_server(config);
     config.cluster.outdated_server_timeout =
         Duration::from_secs_f64(OUTDATED_SERVER_TIMEOUT_SECONDS);
@@ -44,25 +40,27 @@ fn configure_server(config: &mut ServerConfig) {
     config.cluster.eviction_timeout = Duration::from_secs(3600);
 }
 
-async fn upload_old_layout(cluster: &Cluster) {
-    upload_layout(cluster, BASE_FORMAT_VERSION).await;
-}
-
-async fn upload_layout(cluster: &Cluster, version: u16) {
+pub async fn upload_layout(cluster: &Cluster, version: u16) {
     let mut bucket = Bucket::load_fixture(version);
     bucket.objects.retain(|key, _| key.starts_with("store/"));
     bucket.upload(cluster).await;
 }
 
 async fn start_old_server(cluster: &Cluster) -> OldServer {
-    upload_old_layout(cluster).await;
-    add_old_member(cluster).await
+    let version = MIN_ACTIVE_FORMAT_VERSION;
+    upload_layout(cluster, version).await;
+    add_old_member(cluster, &cluster.runtime, version, version).await
 }
 
-async fn add_old_member(cluster: &Cluster) -> OldServer {
-    let runtime = cluster.runtime.clone();
+pub async fn add_old_member(
+    cluster: &Cluster,
+    runtime: &Runtime,
+    active_version: u16,
+    supported_version: u16,
+) -> OldServer {
+    let runtime = runtime.clone();
     let store = Store::new(runtime.clone(), cluster.objects.clone(), StoreConfig::default());
-    store.reset_format_version(BASE_FORMAT_VERSION);
+    store.reset_format_version(active_version);
     let object_cache =
         ObjectCache::open(runtime.clone(), store.clone(), ObjectCacheConfig::default(), None).await;
     let (config, name) = (EngineConfig::default(), OLD_ADDRESS.to_owned());
@@ -71,12 +69,16 @@ async fn add_old_member(cluster: &Cluster) -> OldServer {
         .unwrap();
     let log = engine.get_incarnation().log;
     let key = format!("cluster/members/{log}!{OLD_ADDRESS}!{OLD_ADDRESS_IN_HEXADECIMAL}");
-    store.create_immutable(&key, Bytes::new()).await.unwrap();
+    store.create_immutable(&key, create_member_content(supported_version)).await.unwrap();
     OldServer { engine, _listener: cluster.network.listen(OLD_ADDRESS, OLD_ADDRESS) }
 }
 
+fn create_member_content(supported_version: u16) -> Bytes {
+    vec![0; usize::from(supported_version) - 1].into()
+}
+
 /// The harness's own store would write the newest version.
-async fn create_volume(cluster: &Cluster, name: &str) {
+pub async fn create_volume(cluster: &Cluster, name: &str) {
     let request = CreateVolumeRequest {
         name: name.to_owned(),
         size_bytes: 1 << 20,
@@ -88,27 +90,29 @@ async fn create_volume(cluster: &Cluster, name: &str) {
     cluster.nodes[0].call(create).await.unwrap();
 }
 
-async fn get_status(cluster: &Cluster) -> ClusterStatus {
+pub async fn get_status(cluster: &Cluster) -> ClusterStatus {
     cluster.nodes[0].call(async |server: Server| server.get_status().await).await.unwrap()
 }
 
 async fn list_newer_keys(cluster: &Cluster) -> Vec<String> {
+    list_keys_newer_than(cluster, MIN_ACTIVE_FORMAT_VERSION).await
+}
+
+pub async fn list_keys_newer_than(cluster: &Cluster, version: u16) -> Vec<String> {
     let mut objects = Bucket::download(cluster).await.objects;
-    objects.retain(|_, bytes| {
-        bytes.starts_with(b"SD") && get_frame_version(bytes) > BASE_FORMAT_VERSION
-    });
+    objects.retain(|_, bytes| bytes.starts_with(b"SD") && get_frame_version(bytes) > version);
     objects.into_keys().collect()
 }
 
 async fn expect_old_format(cluster: &Cluster) {
     assert_eq!(list_newer_keys(cluster).await, [""; 0]);
     let status = get_status(cluster).await;
-    assert_eq!(status.format_version, BASE_FORMAT_VERSION);
+    assert_eq!(status.format_version, MIN_ACTIVE_FORMAT_VERSION);
     assert_eq!(status.outdated_servers, [OLD_ADDRESS]);
 }
 
 #[test]
-fn shorter_lease_of_a_later_owner_refuses_no_request_before_version_3() {
+fn shorter_lease_of_a_later_owner_refuses_no_request_during_an_upgrade() {
     let configure = |config: &mut ServerConfig| {
         configure_server(config);
         if config.name == "server-1" {
@@ -116,13 +120,12 @@ fn shorter_lease_of_a_later_owner_refuses_no_request_before_version_3() {
         }
     };
     run_configured_cluster(0, configure, async |cluster| {
-        upload_layout(cluster, 2).await;
-        let _old_server = add_old_member(cluster).await;
+        let _old_server = start_old_server(cluster).await;
         for index in [0, 1, 3] {
             cluster.nodes.push(cluster.start_node(index).await);
         }
         cluster.sleep(3.0).await;
-        assert_eq!(get_status(cluster).await.format_version, 2);
+        assert_eq!(get_status(cluster).await.format_version, MIN_ACTIVE_FORMAT_VERSION);
         create_volume(cluster, "v0").await;
         let _client = cluster.connect(0, "v0").await;
         cluster.sleep(1.0).await;
@@ -143,22 +146,21 @@ fn shorter_lease_of_a_later_owner_refuses_no_request_before_version_3() {
     });
 }
 
-/// With a trusted clock, as in earlier releases, an owner serves until just before its takeover.
+/// With a trusted clock, an owner serves until just before its takeover.
 #[test]
-fn request_that_starts_while_a_partitioned_owner_serves_is_refused_before_version_3() {
+fn request_that_starts_while_a_partitioned_owner_serves_is_refused_during_an_upgrade() {
     let configure = |config: &mut ServerConfig| {
         configure_server(config);
         config.engine.is_clock_trusted = true;
         config.engine.lease_duration = Duration::from_secs(4);
     };
     run_configured_cluster(0, configure, async |cluster| {
-        upload_layout(cluster, 2).await;
-        let _old_server = add_old_member(cluster).await;
+        let _old_server = start_old_server(cluster).await;
         for index in [0, 1] {
             cluster.nodes.push(cluster.start_node(index).await);
         }
         cluster.sleep(3.0).await;
-        assert_eq!(get_status(cluster).await.format_version, 2);
+        assert_eq!(get_status(cluster).await.format_version, MIN_ACTIVE_FORMAT_VERSION);
         create_volume(cluster, "v0").await;
         let export_name = get_write_back_name(&cluster.read_manifest("v0").await);
         let client = cluster.connect(0, &export_name).await;
@@ -239,152 +241,6 @@ fn unreachable_old_server_delays_the_activation_only_until_a_timeout() {
     });
 }
 
-#[test]
-fn lost_log_state_is_rebuilt_only_after_the_activation() {
-    run_configured_cluster(0, configure_server, async |cluster| {
-        let old_server = start_old_server(cluster).await;
-        add_node(cluster, 0).await;
-        old_server.engine.fence();
-        let key = keys::get_log_state_key(old_server.engine.get_incarnation().log);
-        cluster.objects.delete(&[key]).await.unwrap();
-        cluster.sleep(30.0).await;
-        expect_old_format(cluster).await;
-        assert_eq!(cluster.get_event_count("log_state_rebuilt"), 0);
-
-        drop(old_server);
-        cluster.network.close_sockets(OLD_ADDRESS);
-        cluster.sleep(30.0).await;
-        assert_eq!(cluster.get_event_count("log_state_rebuilt"), 1);
-    });
-}
-
-#[test]
-fn recovery_is_refused_until_the_activation() {
-    run_configured_cluster(0, configure_server, async |cluster| {
-        let old_server = start_old_server(cluster).await;
-        add_node(cluster, 0).await;
-        add_node(cluster, 1).await;
-        create_volume(cluster, "work").await;
-        let client = cluster.connect(0, "work").await;
-        for value in [1, 2] {
-            client.write(0, create_block(value)).await.unwrap();
-        }
-        // A renewal records that the entries are committed.
-        cluster.sleep(1.0).await;
-        let log = cluster.read_manifest("work").await.owner.unwrap().log;
-        cluster.kill_node(0);
-        let entry = cluster.objects.list_objects(&keys::get_log_entry_prefix(log)).pop().unwrap();
-        cluster.objects.delete(&[entry.key]).await.unwrap();
-        let recover_volume = |id| {
-            cluster.nodes[1].call(async move |server: Server| {
-                server.volumes.recover_damaged_volume(snapdisk_api::RequestId(id), "work").await
-            })
-        };
-        let error = recover_volume(1).await.unwrap_err();
-        assert!(error.message.contains("needs format version 2"), "{error}");
-        assert_eq!(error.code, ErrorCode::FailedPrecondition);
-
-        old_server.engine.fence();
-        drop(old_server);
-        cluster.network.close_sockets(OLD_ADDRESS);
-        cluster.sleep(30.0).await;
-        let volume = recover_volume(2).await.unwrap();
-        crate::damaged_restore::expect_block(cluster, &volume.export_name, 1).await;
-    });
-}
-
-#[test]
-fn rolling_upgrade_keeps_the_longest_retention() {
-    run_configured_cluster(0, configure_server, async |cluster| {
-        let old_server = start_old_server(cluster).await;
-        add_node(cluster, SHORT_RETENTION_SERVER).await;
-        create_volume(cluster, "idle").await;
-        cluster.sleep(400.0).await;
-        let error = set_retention(&cluster.nodes[0], 1, 50).await.unwrap_err();
-        assert_eq!(error.code, ErrorCode::FailedPrecondition);
-        old_server.engine.shut_down().await.unwrap();
-        drop(old_server);
-        cluster.network.close_sockets(OLD_ADDRESS);
-        // The last server is slow to restart.
-        cluster.sleep(60.0).await;
-        expect_longest_retention(cluster, 40).await;
-    });
-}
-
-#[test]
-fn upgrade_of_a_stopped_cluster_keeps_the_longest_retention() {
-    run_configured_cluster(0, configure_server, async |cluster| {
-        upload_old_layout(cluster).await;
-        add_node(cluster, SHORT_RETENTION_SERVER).await;
-        create_volume(cluster, "idle").await;
-        cluster.sleep(120.0).await;
-        expect_longest_retention(cluster, 10).await;
-    });
-}
-
-#[test]
-fn joining_server_enables_no_expiry_in_a_cluster_without_a_schedule() {
-    let configure = |config: &mut ServerConfig| match config.name.as_str() {
-        "server-0" => config.maintenance.schedule.interval_seconds = 0,
-        "server-1" => {}
-        _ => configure_server(config),
-    };
-    run_configured_cluster(0, configure, async |cluster| {
-        upload_old_layout(cluster).await;
-        add_node(cluster, 0).await;
-        create_volume(cluster, "idle").await;
-        cluster.sleep(10.0).await;
-        add_node(cluster, 1).await;
-        assert_eq!(get_settings(&cluster.nodes[1]).await.snapshot_interval_seconds, 0);
-
-        add_node(cluster, SHORT_RETENTION_SERVER).await;
-        cluster.sleep(500.0).await;
-        assert!(count_snapshots(cluster, "idle").await > 3);
-        set_retention(&cluster.nodes[0], 1, 30).await.unwrap();
-        cluster.sleep(150.0).await;
-        expect_retained_count(cluster, 3).await;
-    });
-}
-
-async fn expect_longest_retention(cluster: &mut Cluster, min_snapshot_count: usize) {
-    assert_eq!(get_status(cluster).await.format_version, FORMAT_VERSION);
-    add_node(cluster, 0).await;
-    cluster.sleep(350.0).await;
-    let settings = get_settings(&cluster.nodes[0]).await;
-    assert_eq!(settings.snapshot_retention_seconds, LONG_RETENTION_SECONDS);
-    assert_eq!(settings.attachment_timeout_seconds, 600);
-    assert!(count_snapshots(cluster, "idle").await >= min_snapshot_count + 35);
-}
-
-#[test]
-fn replicated_class_is_refused_while_an_old_server_runs() {
-    run_configured_cluster(0, configure_server, async |cluster| {
-        let _old_server = start_old_server(cluster).await;
-        add_node(cluster, 0).await;
-        create_volume(cluster, "work").await;
-        let calls = async |server: Server| {
-            let durability = Some(DurabilityClass::Replicated);
-            let create = CreateVolumeRequest {
-                name: "a".into(),
-                size_bytes: 512,
-                sector_size_bytes: None,
-                durability,
-            };
-            let fork = ForkVolumeRequest { name: "b".into(), snapshot: None, durability };
-            let update = UpdateVolumeRequest { durability, ..Default::default() };
-            [
-                server.volumes.create_volume(RequestId(1), create).await,
-                server.volumes.fork_volume(RequestId(2), "work", fork).await,
-                server.volumes.update_volume(RequestId(3), "work", update).await,
-            ]
-        };
-        for result in cluster.nodes[0].call(calls).await {
-            assert_eq!(result.unwrap_err().code, ErrorCode::FailedPrecondition);
-        }
-        expect_old_format(cluster).await;
-    });
-}
-
 async fn attach_volume(cluster: &Cluster, name: &str) -> NbdGateway {
     let mut config = GatewayConfig::new(name, vec![cluster.nodes[0].name.clone()], "gateway");
     // The old server answers no call, so it may have a connection to the volume.
@@ -443,7 +299,11 @@ fn old_server_that_returns_after_the_activation_is_reported_and_gets_no_gateway(
             let members = cluster.objects.list_objects("cluster/members/");
             let key = &members.iter().find(|member| member.key.contains("!server-2!")).unwrap().key;
             cluster.objects.delete(std::slice::from_ref(key)).await.unwrap();
-            cluster.objects.put(key, Bytes::new(), PutCondition::IfAbsent).await.unwrap();
+            cluster
+                .objects
+                .put(key, create_member_content(MIN_ACTIVE_FORMAT_VERSION), PutCondition::IfAbsent)
+                .await
+                .unwrap();
             cluster.sleep(10.0).await;
 
             create_volume(cluster, "work").await;

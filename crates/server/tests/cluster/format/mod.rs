@@ -5,6 +5,7 @@
 mod activation;
 mod bucket;
 mod content;
+mod conversion;
 mod newer_version;
 mod writer;
 

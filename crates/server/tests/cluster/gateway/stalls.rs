@@ -8,6 +8,7 @@ use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway, SharedMemory, StartMode};
+use snapdisk_format::LogId;
 use snapdisk_format::keys::get_object_key;
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_nbd::{
@@ -184,7 +185,7 @@ fn only_a_client_that_waits_starts_the_stall_timeout() {
 async fn reject_call(connection: Connection, message: &str) -> Result<(), TransportError> {
     let mut handshake = ServerHandshake::start(connection).await?;
     handshake.read_event().await?;
-    handshake.reject(ReplyType::ERR_UNSUP, "").await?;
+    handshake.send_reply(ReplyType::ACK, &encode_message(&LogId(1))).await?;
     handshake.read_event().await?;
     let response = encode_message(&Err::<(), _>(Refusal::Rejected(message.to_owned())));
     handshake.send_reply(ReplyType::ACK, &response).await
