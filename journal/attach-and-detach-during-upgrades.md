@@ -1,5 +1,7 @@
 # An attach or a detach through an upgraded server was not checked during an upgrade
 
+Superseded by [Rolling upgrades from one release only](one-previous-release.md).
+
 **Found by** an independent test of the operator's tools, by a model.
 
 | How it showed | Cause | Fix | Test |

@@ -1,5 +1,7 @@
 # Checks lapsed while an older server was left
 
+Superseded by [Rolling upgrades from one release only](one-previous-release.md).
+
 **Found by** a review of the manual's caveats and an independent test of the operator's tools, both by models.
 
 **Symptom.** Beside a server of 0.1.0, a snapshot with `--expected-token` succeeded without an acknowledged write, and `NAME`

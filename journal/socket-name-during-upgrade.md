@@ -1,5 +1,7 @@
 # During an upgrade from 0.1.0, a socket kept its name across another writer
 
+Superseded by [Rolling upgrades from one release only](one-previous-release.md).
+
 **Found by** an independent test of upgrades, by a model.
 
 **Symptom.** One idle server of 0.1.0 was left. A gateway stopped, another socket or a plain client wrote, and the gateway

@@ -1,5 +1,7 @@
 # During an upgrade, a young snapshot request lacked a write
 
+Superseded by [Rolling upgrades from one release only](one-previous-release.md).
+
 **Found by** a review of the loss guard, by a model, and then shown in virtual time.
 
 **Symptom.** With format version 2 active, a partitioned owner acknowledged a write. A snapshot that was requested right afterwards arrived after the takeover, and succeeded.
