@@ -175,6 +175,7 @@ impl Cluster {
         let replicas = ReplicaClient::start(ReplicaEnvironment {
             runtime: runtime.clone(),
             store: store.clone(),
+            clock_monitor: environment.clock_monitor.clone(),
             network: environment.network.clone(),
             name: name.clone(),
             address: nbd_address.clone(),

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_blockmap::object_cache::ObjectCache;
+use snapdisk_clock::ClockMonitor;
 use snapdisk_format::cluster::Settings;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_protocol::Authenticator;
@@ -35,6 +36,8 @@ pub enum Phase {
 pub struct NodeEnvironment {
     pub runtime: Runtime,
     pub store: Store,
+    /// The date observer of `store`.
+    pub clock_monitor: Arc<ClockMonitor>,
     pub network: Arc<dyn Network>,
     pub authenticator: Option<Arc<dyn Authenticator>>,
     /// The disk cache.
@@ -53,6 +56,8 @@ pub struct Node {
     pub configured_settings: Settings,
     pub runtime: Runtime,
     pub store: Store,
+    /// The date observer of `store`.
+    pub clock_monitor: Arc<ClockMonitor>,
     pub object_cache: ObjectCache,
     pub replicas: ReplicaClient,
     pub network: Arc<dyn Network>,
@@ -78,8 +83,15 @@ impl Node {
         replicas: ReplicaClient,
         engine: Engine,
     ) -> Arc<Self> {
-        let NodeEnvironment { runtime, store, network, authenticator, connections, .. } =
-            environment;
+        let NodeEnvironment {
+            runtime,
+            store,
+            clock_monitor,
+            network,
+            authenticator,
+            connections,
+            ..
+        } = environment;
         Arc::new(Self {
             started_at: runtime.now(),
             name: config.name,
@@ -89,6 +101,7 @@ impl Node {
             configured_settings: config.settings,
             runtime,
             store,
+            clock_monitor,
             object_cache,
             replicas,
             network,

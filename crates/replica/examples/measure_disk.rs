@@ -17,6 +17,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
+use snapdisk_clock::ClockMonitor;
 use snapdisk_emulator::MemoryStore;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{LogId, RecordNumber};
@@ -122,6 +123,7 @@ fn start_client(directory: &Path, variant: Variant) -> ReplicaClient {
     ReplicaClient::start(ReplicaEnvironment {
         runtime: create_runtime(),
         store: Store::new(create_runtime(), Arc::new(MemoryStore::new()), StoreConfig::default()),
+        clock_monitor: ClockMonitor::new(create_runtime(), 1),
         network: Arc::new(SystemNetwork),
         name: String::new(),
         address: String::new(),

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::future::{join_all, select_ok};
 use futures::{FutureExt, StreamExt, stream};
 use serde::de::DeserializeOwned;
+use snapdisk_clock::ClockMonitor;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{LogId, RecordNumber, ReplicaId, keys};
 use snapdisk_nbd::{ClientHandshake, ServerHandshake};
@@ -38,6 +39,7 @@ type AddressResolver = Box<dyn Fn(&str) -> Vec<String> + Send + Sync>;
 pub struct ReplicaEnvironment {
     pub runtime: Runtime,
     pub store: Store,
+    pub clock_monitor: Arc<ClockMonitor>,
     pub network: Arc<dyn Network>,
     /// This server's name and advertised address.
     pub name: String,
@@ -53,6 +55,7 @@ pub struct ReplicaClient(Arc<ClientState>);
 struct ClientState {
     runtime: Runtime,
     store: Store,
+    clock_monitor: Arc<ClockMonitor>,
     network: Arc<dyn Network>,
     member: Member,
     resolver: OnceLock<AddressResolver>,
@@ -62,7 +65,8 @@ struct ClientState {
 impl ReplicaClient {
     /// The file is scanned in the background.
     pub fn start(environment: ReplicaEnvironment) -> Self {
-        let ReplicaEnvironment { runtime, store, network, name, address, file } = environment;
+        let ReplicaEnvironment { runtime, store, clock_monitor, network, name, address, file } =
+            environment;
         let disk = file.map(|file| ReplicaDisk::new(runtime.clone(), file, store.get_bucket_id()));
         let mut tasks = Vec::new();
         if let Some(disk) = &disk {
@@ -75,7 +79,15 @@ impl ReplicaClient {
         let member =
             Member { runtime: runtime.clone(), name, address, disk, start_time, is_draining };
         let resolver = OnceLock::new();
-        Self(Arc::new(ClientState { runtime, store, network, member, resolver, _tasks: tasks }))
+        Self(Arc::new(ClientState {
+            runtime,
+            store,
+            clock_monitor,
+            network,
+            member,
+            resolver,
+            _tasks: tasks,
+        }))
     }
 
     /// Lets seals reach a member that has restarted at another address.
@@ -92,7 +104,7 @@ impl ReplicaClient {
         set_version: u64,
         observer: StreamObserver,
     ) -> Result<ReplicaStream, ReplicaError> {
-        let ClientState { runtime, store, network, .. } = &*self.0;
+        let ClientState { runtime, clock_monitor, network, .. } = &*self.0;
         let create = async {
             if member.log == caller {
                 return ReplicaStream::create_local(&self.0.member, log, set_version, observer)
@@ -106,7 +118,7 @@ impl ReplicaClient {
                 move || resume_replica(network.clone(), caller, member.clone(), id).boxed();
             Ok(ReplicaStream::start_remote(
                 runtime,
-                store,
+                clock_monitor.clone(),
                 id,
                 connection,
                 Box::new(reconnect),

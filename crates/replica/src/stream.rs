@@ -8,11 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use snapdisk_clock::{ClockMonitor, ReplicaClockSample};
 use snapdisk_format::{LogId, RecordNumber, ReplicaId};
 use snapdisk_runtime::{
     Backoff, Connection, Instant, Runtime, Task, TimeoutError, Watch, run_with_inline_wakes,
 };
-use snapdisk_store::{PeerClockSample, Store};
 
 use self::send_queue::{RecordLengths, SendQueue};
 use crate::disk::ReplicaWriter;
@@ -55,7 +55,7 @@ struct ProgressState {
     grant_expiry: Instant,
     last_heartbeat_time: Instant,
     /// From the last grant.
-    clock_sample: Option<PeerClockSample>,
+    clock_sample: Option<ReplicaClockSample>,
     is_failed: bool,
     /// The replica will never accept another record.
     is_stopped: bool,
@@ -113,7 +113,7 @@ impl ReplicaStream {
 
     pub(crate) fn start_remote(
         runtime: &Runtime,
-        store: &Store,
+        clock_monitor: Arc<ClockMonitor>,
         id: ReplicaId,
         connection: Connection,
         reconnect: Reconnect,
@@ -122,9 +122,9 @@ impl ReplicaStream {
         let (progress, queue) = (Progress::new(observer), Arc::<Watch<SendQueue>>::default());
         let task = runtime.spawn({
             let (runtime, progress, queue) = (runtime.clone(), progress.clone(), queue.clone());
-            let store = store.clone();
             run_with_inline_wakes(async move {
-                run_stream(&runtime, &store, id, connection, reconnect, &progress, &queue).await;
+                run_stream(&runtime, &clock_monitor, id, connection, reconnect, &progress, &queue)
+                    .await;
                 progress.state.lock().is_stopped = true;
                 *queue.lock() = SendQueue::default();
             })
@@ -224,7 +224,7 @@ impl ReplicaStream {
 /// Returns once the replica is abandoned, or its member refuses to resume it.
 async fn run_stream(
     runtime: &Runtime,
-    store: &Store,
+    clock_monitor: &ClockMonitor,
     id: ReplicaId,
     mut connection: Connection,
     reconnect: Reconnect,
@@ -234,7 +234,8 @@ async fn run_stream(
     let peer = connection.peer_address.clone();
     let mut backoff = RECONNECT_BACKOFF;
     let mut connected_at = runtime.now();
-    while let Err(error) = run_connection(runtime, store, connection, progress, queue).await {
+    while let Err(error) = run_connection(runtime, clock_monitor, connection, progress, queue).await
+    {
         tracing::info!(peer, replica = %id, %error, "a replica stream failed");
         progress.report_event(StreamEvent::Failed);
         if runtime.now() - connected_at > HEARTBEAT_INTERVAL {
@@ -259,7 +260,7 @@ async fn run_stream(
 /// Succeeds only for an abandoned replica.
 async fn run_connection(
     runtime: &Runtime,
-    store: &Store,
+    clock_monitor: &ClockMonitor,
     connection: Connection,
     progress: &Progress,
     queue: &Watch<SendQueue>,
@@ -282,7 +283,7 @@ async fn run_connection(
                 Message::Heartbeat(time) => {
                     member_time = Some(time);
                     let sample = &mut progress.state.lock().clock_sample;
-                    sample.take_if(|sample| store.check_peer_clock(*sample, time));
+                    sample.take_if(|sample| clock_monitor.record_replica_time(*sample, time));
                 }
                 Message::Durable(end) if Some(end) <= progress.state.lock().next_number => {
                     progress.report_event(StreamEvent::Durable(end));
@@ -292,7 +293,7 @@ async fn run_connection(
                     if send_time <= progress.state.lock().last_heartbeat_time =>
                 {
                     progress.state.lock().clock_sample = member_time
-                        .map(|peer_time| PeerClockSample { sent_at: send_time, peer_time });
+                        .map(|peer_time| ReplicaClockSample { sent_at: send_time, peer_time });
                     progress.report_event(StreamEvent::Granted(send_time + GRANT_DURATION));
                 }
                 message => return Err(message.create_unexpected_error()),

@@ -8,6 +8,7 @@ use snapdisk_api::{
     ApiError, ClusterSettings, ClusterStatus, DrainReport, LostServerReport, RequestId,
     UpdateSettingsRequest, UsageReport,
 };
+use snapdisk_clock::ClockMonitor;
 use snapdisk_cluster::{Cluster, LocalConnections, NodeConfig, NodeEnvironment, RequestHandlers};
 use snapdisk_format::cluster::{CopyPosition, Settings};
 use snapdisk_maintenance::Maintainer;
@@ -70,7 +71,13 @@ impl Server {
     pub async fn start(config: ServerConfig, environment: Environment) -> Result<Self, StartError> {
         let Environment { runtime, backend, network, listener, authenticator, disk, replica_file } =
             environment;
-        let store = Store::new(runtime.clone(), backend, config.store.clone());
+        let clock_monitor = ClockMonitor::new(runtime.clone(), backend.get_shard_count());
+        let store = Store::with_date_observer(
+            runtime.clone(),
+            backend,
+            config.store.clone(),
+            Some(clock_monitor.clone()),
+        );
         let registry = Arc::new(ConnectionRegistry::new(
             runtime.clone(),
             config.name.clone(),
@@ -79,6 +86,7 @@ impl Server {
         let environment = NodeEnvironment {
             runtime: runtime.clone(),
             store: store.clone(),
+            clock_monitor,
             network,
             authenticator,
             disk,

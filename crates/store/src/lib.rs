@@ -1,9 +1,9 @@
 //! The object store: its trait, the S3 client, and the retry, hedging and ambiguity rules.
 
 mod backend;
-mod clock_stops;
 mod congestion;
 mod counting;
+mod date_observer;
 mod entry_latency;
 mod health;
 mod hedging;
@@ -21,8 +21,8 @@ pub use self::backend::{
     ETag, ListPage, ListRequest, ListResponse, ListedObject, Object, Operation, PutCondition,
     RequestError, StoreBackend,
 };
-pub use clock_stops::{ClockStop, PeerClockSample};
 pub use counting::{CountingStore, RequestCounts};
+pub use date_observer::{DateObserver, MAX_DATE_LAG};
 pub use health::Outage;
 pub use pacing::{PacingPolicy, UploadPacer};
 pub use reliable::{DamageEvidence, DecodedObject, PutOutcome, Store, StoreConfig, StoreError};

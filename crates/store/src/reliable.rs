@@ -30,8 +30,8 @@ use tokio::sync::Semaphore;
 pub use self::damage::{DamageEvidence, DecodedObject};
 use self::damage::{EvidenceCache, InvalidResponseRetries};
 use self::retry_limit::RetryLimit;
-use crate::clock_stops::{ClockStop, ClockStopDetector, PeerClockSample};
 use crate::congestion::ShardLimiter;
+use crate::date_observer::DateObserver;
 use crate::entry_latency::EntryLatency;
 use crate::health::{Health, Outage};
 use crate::hedging::LatencyTracker;
@@ -105,7 +105,7 @@ struct Shared {
     classes: [ClassState; RequestClass::ALL.len()],
     shards: Vec<ShardLimiter>,
     health: Health,
-    clock_stops: Mutex<ClockStopDetector>,
+    date_observer: Option<Arc<dyn DateObserver>>,
     entry_latency: Mutex<EntryLatency>,
     format_version: AtomicU16,
     damage_evidence: EvidenceCache,
@@ -146,6 +146,15 @@ struct ClassState {
 
 impl Store {
     pub fn new(runtime: Runtime, backend: Arc<dyn StoreBackend>, config: StoreConfig) -> Self {
+        Self::with_date_observer(runtime, backend, config, None)
+    }
+
+    pub fn with_date_observer(
+        runtime: Runtime,
+        backend: Arc<dyn StoreBackend>,
+        config: StoreConfig,
+        date_observer: Option<Arc<dyn DateObserver>>,
+    ) -> Self {
         let classes = RequestClass::ALL.map(|class| ClassState {
             permits: Semaphore::new(class.get_concurrency_limit()),
             latency: Mutex::default(),
@@ -161,7 +170,7 @@ impl Store {
             shards,
             entry_latency: Mutex::default(),
             health: Health::new(shard_count),
-            clock_stops: Mutex::new(ClockStopDetector::new(shard_count)),
+            date_observer,
             format_version,
             damage_evidence: EvidenceCache::default(),
         };
@@ -249,31 +258,12 @@ impl Store {
         self.0.health.get_outage(self.0.runtime.now())
     }
 
-    /// Returns the earliest recent stop of this process's clock that `predicate` accepts.
-    pub fn find_clock_stop(&self, predicate: impl FnMut(&ClockStop) -> bool) -> Option<ClockStop> {
-        self.0.clock_stops.lock().stops.iter().copied().find(predicate)
-    }
-
-    /// Follows a reading of a peer's clock. Returns whether it shows a stop of this one since `sample`.
-    pub fn check_peer_clock(&self, sample: PeerClockSample, peer_time: Instant) -> bool {
-        let Shared { runtime, clock_stops, .. } = &*self.0;
-        let has_stopped = clock_stops.lock().add_peer_time(sample, peer_time, runtime.now());
-        if has_stopped {
-            runtime.mark_coverage("clock_stop_detected_by_peer");
-            tracing::warn!("this server's clock has stopped, as a peer's clock shows");
-        }
-        has_stopped
-    }
-
     /// Follows the response to a request for `key` that was sent at `sent_at`.
-    fn check_clock(&self, key: &str, shard_index: usize, sent_at: Instant) {
-        let Shared { runtime, backend, clock_stops, .. } = &*self.0;
-        let Some(date) = backend.get_response_date(key).map(Duration::from_secs) else { return };
-        let mut detector = clock_stops.lock();
-        if detector.add_date(shard_index, sent_at, runtime.now(), date) {
-            drop(detector);
-            runtime.mark_coverage("clock_stop_detected");
-            tracing::warn!("this server's clock has stopped, or the store's has been set forward");
+    fn report_date(&self, key: &str, shard_index: usize, sent_at: Instant) {
+        if let Some(observer) = &self.0.date_observer
+            && let Some(date) = self.0.backend.get_response_date(key)
+        {
+            observer.record_date(shard_index, sent_at, Duration::from_secs(date));
         }
     }
 
@@ -518,7 +508,7 @@ impl Store {
             let (operation, duration) =
                 (operation.get_name(), now - *first_sent_at.get_or_insert(start));
             let Some(error) = failure else {
-                self.check_clock(key, shard_index, start);
+                self.report_date(key, shard_index, start);
                 if class == RequestClass::LogEntryWrite && request.fixed_hedge_delay.is_none() {
                     self.0.entry_latency.lock().record_latency(now, duration);
                 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use snapdisk_clock::ClockMonitor;
 use snapdisk_emulator::MemoryStore;
 use snapdisk_format::envelope::Record;
 use snapdisk_format::log::{LogPhase, LogState};
@@ -95,6 +96,7 @@ impl Fixture {
         let client = ReplicaClient::start(ReplicaEnvironment {
             runtime: runtime.clone(),
             store: self.store.clone(),
+            clock_monitor: ClockMonitor::new(runtime.clone(), 1),
             network: self.network.get_host_network(address),
             name: name.to_owned(),
             address: address.to_owned(),

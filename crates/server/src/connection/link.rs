@@ -14,7 +14,7 @@ use snapdisk_cluster::ConnectionId;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{ExportToken, VolumeId};
 use snapdisk_nbd::{Command, CommandFlags, Request, Response};
-use snapdisk_runtime::{Instant, get_max_clock_drift};
+use snapdisk_runtime::Instant;
 
 /// Makes a READ a control request. No client can send it, because validation refuses the flag.
 const RESEND_TIME_FLAG: CommandFlags = CommandFlags::from_bits_retain(1 << 15);
@@ -57,22 +57,6 @@ pub(crate) struct LinkRequest {
 pub(super) struct LinkOpened {
     pub view: VolumeView,
     pub owner_time: Duration,
-}
-
-/// A reading of the owner's clock, which was taken before it was received.
-#[derive(Clone, Copy)]
-pub(super) struct ClockSample {
-    pub owner_time: Instant,
-    pub received_at: Instant,
-}
-
-impl ClockSample {
-    /// Returns a time that the owner's clock has passed when this server's clock reads `time`.
-    pub fn convert_time(self, time: Instant) -> Instant {
-        let (later, earlier) = (time - self.received_at, self.received_at - time);
-        let drift = get_max_clock_drift(later + earlier);
-        Instant((self.owner_time.0 + later).saturating_sub(earlier + drift))
-    }
 }
 
 /// `resend_time` is on the owner's clock.

@@ -1,11 +1,11 @@
 //! The forwarder's end of a [link](super::link) to a volume's owner.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
+use snapdisk_clock::{ClockSample, OwnerClock};
 use snapdisk_cluster::OwnerError;
 use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::Incarnation;
@@ -14,51 +14,17 @@ use snapdisk_nbd::{
     Request, Response,
 };
 use snapdisk_protocol::{Service, call_service, dial_member};
-use snapdisk_runtime::{Instant, add_max_clock_drift};
+use snapdisk_runtime::Instant;
 
 use super::abandoned_writes::ForwardingGuard;
 use super::context::ConnectionContext;
 use super::error::ConnectionError;
 use super::in_flight::{BackendEnd, InFlight, Outcome, PendingRequest};
 use super::link::{
-    Binding, ClockSample, LinkOpened, LinkRequest, VolumeView, decode_control_response,
-    encode_control_request,
+    Binding, LinkOpened, LinkRequest, VolumeView, decode_control_response, encode_control_request,
 };
 use super::origin::Origin;
 use crate::export::Reservation;
-
-/// A shorter pause is within the error of the samples, and of the age of a write.
-const MIN_CLOCK_STOP: Duration = Duration::from_millis(500);
-
-/// Converts resend times to the owner's clock, also across a pause that has stopped this server's.
-#[derive(Clone, Copy)]
-struct OwnerClock {
-    latest: ClockSample,
-    /// When the request for `latest` was sent.
-    requested_at: Instant,
-    /// The last sample before a pause, which makes writes older by that pause, and the last resend
-    /// time that it applies to.
-    before_pause: Option<(ClockSample, Instant)>,
-}
-
-impl OwnerClock {
-    fn add_sample(&mut self, sample: ClockSample, requested_at: Instant, stall_limit: Duration) {
-        let max_elapsed = add_max_clock_drift(sample.received_at - self.requested_at);
-        let pause = (sample.owner_time - self.latest.owner_time).saturating_sub(max_elapsed);
-        if pause >= MIN_CLOCK_STOP {
-            let earlier = self.before_pause.filter(|&(_, end)| sample.received_at <= end);
-            let (before, start) = earlier.unwrap_or((self.latest, sample.received_at));
-            // With exponential backoff, the client's kernel retransmits within the length of the pause.
-            self.before_pause = Some((before, start + pause + stall_limit * 2));
-        }
-        (self.latest, self.requested_at) = (sample, requested_at);
-    }
-
-    fn convert_time(&self, resend_time: Instant) -> Instant {
-        let before_pause = self.before_pause.filter(|&(_, end)| resend_time <= end);
-        before_pause.map_or(self.latest, |(sample, _)| sample).convert_time(resend_time)
-    }
-}
 
 pub(super) struct RemoteBackend {
     context: Arc<ConnectionContext>,
@@ -131,7 +97,7 @@ impl RemoteBackend {
                 return Ok(());
             }
             let since = origin.monitor.get_start_time();
-            let check = context.write_filter.check_clock(request.forwarder.log, since);
+            let check = context.write_filter.clock_probes.check_clock(request.forwarder.log, since);
             check.await.map_err(|error| error.to_string())
         }
         .shared();
@@ -145,7 +111,7 @@ impl RemoteBackend {
                 clock.add_sample(latest, requested_at, context.config.stall_limit);
                 clock
             }
-            None => OwnerClock { latest, requested_at, before_pause: None },
+            None => OwnerClock::new(latest, requested_at),
         };
         let transmission = ClientTransmission {
             connection: handshake.into_connection(),
@@ -287,19 +253,5 @@ fn convert_reply(result: Result<Response, ClientError>) -> Outcome {
         Err(ClientError::Server(ErrorCode::Shutdown)) => Err(BackendEnd::Released),
         Err(ClientError::Server(code)) => Ok(Err(code)),
         Err(error) => Err(error.into()),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-
-    use super::*;
-
-    #[test]
-    fn converted_time_errs_toward_the_past() {
-        let create_time = |seconds| Instant(Duration::from_secs(seconds));
-        let sample = ClockSample { owner_time: create_time(1000), received_at: create_time(100) };
-        assert_eq!(sample.convert_time(create_time(120)), create_time(1019));
-        assert_eq!(sample.convert_time(create_time(80)), create_time(979));
     }
 }

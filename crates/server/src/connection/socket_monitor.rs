@@ -24,7 +24,6 @@ use snapdisk_runtime::{
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use self::close_detector::CloseDetector;
-pub(super) use self::partition::MAX_RETRANSMISSION_TIMEOUT;
 use self::partition::PartitionDetector;
 use self::pause_detector::PauseDetector;
 use self::poll_group::PollGroups;

@@ -61,20 +61,13 @@ impl WriteLossSource for OwnerLossSource {
     }
 
     async fn measure_clock_stops(&self, since: Instant) -> Result<Duration, CatalogError> {
-        let mut total = Duration::ZERO;
         if self.node.engine_config.is_clock_trusted {
-            return Ok(total);
+            return Ok(Duration::ZERO);
         }
         // Only the shard of the log state has a recent date to compare the response's with.
         let key = get_log_state_key(self.node.get_latest_engine().get_incarnation().log);
         self.node.store.get(&key).await.map_err(ObjectError::from)?;
-        self.node.store.find_clock_stop(|stop| {
-            if stop.detected_at >= since {
-                total = total.saturating_add(stop.max_duration);
-            }
-            false
-        });
-        Ok(total)
+        Ok(self.node.clock_monitor.sum_long_stops(since))
     }
 }
 

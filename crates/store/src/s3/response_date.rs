@@ -5,7 +5,7 @@ use std::time::UNIX_EPOCH;
 
 use object_store::client::HttpResponse;
 
-use crate::clock_stops::MAX_DATE_LAG;
+use crate::date_observer::MAX_DATE_LAG;
 
 /// Unix seconds, or zero before the first date.
 #[derive(Debug, Default)]

@@ -14,12 +14,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::ApiError;
+use snapdisk_clock::ClockSample;
 use snapdisk_cluster::{ConnectionId, Peers, ServerRequest};
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_protocol::Authenticator;
 use snapdisk_runtime::{Instant, Runtime, add_max_clock_drift};
 
-use crate::connection::link::ClockSample;
 use crate::connection::socket_monitor::SocketMonitor;
 
 const LINK_POLL_INTERVAL: Duration = Duration::from_millis(50);

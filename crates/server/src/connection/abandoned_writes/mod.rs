@@ -17,16 +17,15 @@
 //! volume's owner, and a [`ForwardingGuard`] on a forwarder.
 
 mod arrival_order;
+mod clock_probes;
 mod confirmation;
 mod open_connections;
-mod peer_clocks;
-mod store_dates;
 mod volume_order;
 mod write_guard;
 
 pub(super) use arrival_order::OrderGuard;
+pub(crate) use clock_probes::ReadClock;
 pub(super) use confirmation::ForwardingGuard;
 pub(crate) use confirmation::{ConfirmConnection, ForwardedClients};
-pub(crate) use peer_clocks::ReadClock;
 pub(super) use volume_order::WriteHistories;
 pub(super) use write_guard::{AbandonedWriteFilter, AcknowledgementBarrier, WriteGuard};

@@ -7,13 +7,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdisk_block::{Operation, WriteKind};
+use snapdisk_clock::ClockMonitor;
 use snapdisk_cluster::{Cluster, ConnectionId, Peers};
-use snapdisk_format::keys::get_log_state_key;
+use snapdisk_format::WriteSequence;
 use snapdisk_format::manifest::{Durability, Incarnation, Manifest};
-use snapdisk_format::{LogId, WriteSequence};
 use snapdisk_nbd::{Command, Request};
 use snapdisk_runtime::{Instant, Runtime, Task};
-use snapdisk_store::{ClockStop, Store, StoreError};
 use snapdisk_volume::BufferPermit;
 use snapdisk_volume::volume::{Volume, VolumeError, Write, WriteData};
 use snapdisk_write_order::{
@@ -21,31 +20,26 @@ use snapdisk_write_order::{
 };
 
 use super::arrival_order::OrderGuard;
+use super::clock_probes::ClockProbes;
 use super::confirmation::{Confirmation, ForwardedClient, ForwardedClients, ForwardingGuard};
-use super::peer_clocks::PeerClocks;
-use super::store_dates::StoreDates;
 use super::volume_order::{RangeHold, VolumeOrder, WriteHistories, WriterState};
 use crate::connection::config::ConnectionConfig;
 use crate::connection::in_flight::PendingRequest;
-use crate::connection::socket_monitor::{MAX_RETRANSMISSION_TIMEOUT, SocketMonitor};
+use crate::connection::socket_monitor::SocketMonitor;
 use crate::export::{Export, Reservation};
 
 /// The time in which a proxy passes on a close that has been waiting behind its last bytes.
 const PROXY_CLOSE_DELAY: Duration = Duration::from_millis(25);
-
-/// After this time without a date of the store, a peer's clock can complete a clock check.
-const STORE_DATE_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Creates the guards of one server's connections.
 pub(in crate::connection) struct AbandonedWriteFilter {
     runtime: Runtime,
     config: ConnectionConfig,
     peers: Arc<Peers>,
-    /// Detects stops of the clock. `None` if the clock is trusted.
-    store: Option<Store>,
-    peer_clocks: Arc<PeerClocks>,
+    is_clock_trusted: bool,
+    clock_monitor: Arc<ClockMonitor>,
+    pub clock_probes: Arc<ClockProbes>,
     _sampling_task: Option<Task<()>>,
-    store_dates: Arc<StoreDates>,
     _date_task: Task<()>,
     confirmation_timeout: Duration,
     histories: Arc<WriteHistories>,
@@ -59,15 +53,15 @@ impl AbandonedWriteFilter {
         histories: Arc<WriteHistories>,
     ) -> Self {
         let runtime = cluster.node.runtime.clone();
-        let should_detect_stops = !cluster.node.engine_config.is_clock_trusted;
-        let peer_clocks = Arc::new(PeerClocks::new(cluster));
-        let store_dates = Arc::new(StoreDates::new(cluster.node.clone()));
+        let is_clock_trusted = cluster.node.engine_config.is_clock_trusted;
+        let clock_probes = Arc::new(ClockProbes::new(cluster));
         Self {
-            _date_task: runtime.spawn(store_dates.clone().fetch_dates()),
-            store_dates,
-            _sampling_task: should_detect_stops
-                .then(|| runtime.spawn(peer_clocks.clone().sample_clocks(histories.clone()))),
-            peer_clocks,
+            _date_task: runtime.spawn(clock_probes.clone().fetch_dates()),
+            _sampling_task: (!is_clock_trusted)
+                .then(|| runtime.spawn(clock_probes.clone().sample_clocks(histories.clone()))),
+            is_clock_trusted,
+            clock_monitor: cluster.node.clock_monitor.clone(),
+            clock_probes,
             forwarded_clients: ForwardedClients::new(
                 runtime.clone(),
                 cluster.node.authenticator.clone(),
@@ -75,7 +69,6 @@ impl AbandonedWriteFilter {
             runtime,
             config,
             peers: cluster.peers.clone(),
-            store: should_detect_stops.then(|| cluster.node.store.clone()),
             confirmation_timeout: cluster.node.config.unreachable_timeout,
             histories,
         }
@@ -97,7 +90,7 @@ impl AbandonedWriteFilter {
             connection,
             monitor,
             client: forwarder.map(ForwardedClient::new),
-            needs_store_dates: self.store.is_some()
+            needs_store_dates: !self.is_clock_trusted
                 && manifest.epoch_durability == Durability::Replicated,
             writer: OnceLock::new(),
             opened_at,
@@ -136,46 +129,11 @@ impl AbandonedWriteFilter {
         opened_at: Instant,
         resend_time: Instant,
     ) -> Instant {
-        let Some(store) = &self.store else { return resend_time };
-        let is_relevant = |stop: &ClockStop| {
-            // With exponential backoff, the client's kernel retransmits within the length of the pause.
-            let delay =
-                stop.max_duration.min(MAX_RETRANSMISSION_TIMEOUT) + self.config.stall_limit * 2;
-            monitor.get_start_time() < stop.detected_at && resend_time <= stop.detected_at + delay
-        };
-        let get_time_before = |stop: ClockStop| {
-            // A backend that is opened after the pause dates the writes of that pause before it.
-            let shift = if opened_at >= stop.start { stop.max_duration } else { Duration::ZERO };
-            Instant(resend_time.min(stop.start).0.saturating_sub(shift))
-        };
-        let time = store.find_clock_stop(is_relevant).map_or(resend_time, get_time_before);
-        self.peer_clocks.find_stop(is_relevant).map_or(time, |stop| {
-            // The write is older by at most the pause and the retransmission that follows it.
-            let earliest = Instant(resend_time.0.saturating_sub(stop.max_duration * 2));
-            time.min(get_time_before(stop).max(earliest))
-        })
-    }
-
-    /// Waits for a date of the shard of this server's `log`, which is the one with a recent date to
-    /// compare with, or else for a peer's clock. Afterwards [`Self::correct_resend_time`] includes
-    /// the pauses between `since` and this call.
-    pub async fn check_clock(&self, log: LogId, since: Instant) -> Result<(), StoreError> {
-        let Some(store) = &self.store else { return Ok(()) };
-        let key = get_log_state_key(log);
-        // The store is preferred, since a peer's clock can have stopped together with this one.
-        let check_peers = async {
-            loop {
-                self.runtime.sleep(STORE_DATE_TIMEOUT).await;
-                if self.peer_clocks.check_clock(since).await {
-                    return;
-                }
-            }
-        };
-        tokio::select! {
-            biased;
-            result = store.get(&key) => result.map(drop),
-            () = check_peers => Ok(()),
+        if self.is_clock_trusted {
+            return resend_time;
         }
+        let (handshake_at, stall_limit) = (monitor.get_start_time(), self.config.stall_limit);
+        self.clock_monitor.correct_resend_time(resend_time, handshake_at, opened_at, stall_limit)
     }
 
     pub fn get_forwarded_clients(&self) -> ForwardedClients {
@@ -394,7 +352,10 @@ impl WriteGuard {
                 Some(WriteRefusal::ClockUnchecked) => {
                     let hold = hold.get_or_insert_with(create_hold);
                     hold.set_waiting_for_date(true);
-                    self.wait_as_writer(Box::pin(self.filter.store_dates.wait_for_date())).await;
+                    self.wait_as_writer(Box::pin(
+                        self.filter.clock_monitor.date_requests.wait_for_date(),
+                    ))
+                    .await;
                     hold.set_waiting_for_date(false);
                 }
             }
@@ -476,7 +437,7 @@ impl WriteGuard {
                 }
                 let (confirmation, ()) = futures::join!(
                     client.confirm_connection(runtime, peers, *connection, history_end),
-                    filter.peer_clocks.refresh_overdue_sample(&client.forwarder),
+                    filter.clock_probes.refresh_overdue_sample(&client.forwarder),
                 );
                 last_confirmation = Some(confirmation);
             }
@@ -531,10 +492,10 @@ impl WriteGuard {
     /// Returns `None` if a write with `resend_time` must not wait for the store's date. Such waits
     /// would let a backlog reach the stall limit, which closes a healthy connection.
     fn get_clock_check_time(&self, resend_time: Instant) -> Option<Instant> {
-        let AbandonedWriteFilter { runtime, store_dates, .. } = &*self.filter;
+        let AbandonedWriteFilter { runtime, clock_monitor, .. } = &*self.filter;
         let can_wait =
             self.needs_store_dates && runtime.now() < self.get_date_wait_deadline(resend_time);
-        can_wait.then(|| store_dates.get_checked_time()).flatten()
+        can_wait.then(|| clock_monitor.date_requests.get_checked_time()).flatten()
     }
 
     fn get_date_wait_deadline(&self, resend_time: Instant) -> Instant {

@@ -7,13 +7,12 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use snapdisk_clock::MAX_RETRANSMISSION_TIMEOUT;
 use snapdisk_runtime::{Instant, KEEPALIVE_INTERVAL, PeerIdleProbe};
 
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Above the gap that polling sees between two answered probes, and below that of one lost probe.
 const MIN_GAP: Duration = KEEPALIVE_INTERVAL.saturating_add(POLL_INTERVAL.saturating_mul(2));
-/// Linux's `TCP_RTO_MAX`.
-pub(in crate::connection) const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(super) struct PartitionDetector {
     get_peer_idle_time: PeerIdleProbe,

@@ -1,30 +1,22 @@
-//! Detects a pause that has stopped this process's clock, from the `Date` of the store's responses
-//! or from a peer's clock.
+//! Detects clock stops of at least 0.5 s, from the `Date` of the store's responses and from the
+//! heartbeats of replica streams.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use snapdisk_runtime::{Instant, add_max_clock_drift, get_max_clock_drift};
+use snapdisk_store::MAX_DATE_LAG;
+
+use crate::stop::ClockStop;
 
 /// A shorter one can be a difference between the clocks of a store's machines.
 const MIN_STOP_DURATION: Duration = Duration::from_millis(500);
 const DATE_RESOLUTION: Duration = Duration::from_secs(1);
-/// After this time, dates that lag behind the earlier ones show that the store's clock was set back.
-pub(crate) const MAX_DATE_LAG: Duration = Duration::from_secs(60);
 const MAX_STOP_COUNT: usize = 8;
-
-/// A pause that the monotonic clock has omitted, or a step of the store's clock.
-#[derive(Clone, Copy, Debug)]
-pub struct ClockStop {
-    /// Precedes the pause.
-    pub start: Instant,
-    pub detected_at: Instant,
-    pub max_duration: Duration,
-}
 
 /// A peer's monotonic clock read `peer_time` after this process's had read `sent_at`.
 #[derive(Clone, Copy)]
-pub struct PeerClockSample {
+pub struct ReplicaClockSample {
     pub sent_at: Instant,
     pub peer_time: Instant,
 }
@@ -92,7 +84,7 @@ impl ClockStopDetector {
     /// The peer's clock read `peer_time` before `now`. Returns whether that shows a stop.
     pub fn add_peer_time(
         &mut self,
-        sample: PeerClockSample,
+        sample: ReplicaClockSample,
         peer_time: Instant,
         now: Instant,
     ) -> bool {
