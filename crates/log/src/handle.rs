@@ -11,9 +11,9 @@ use snapdisk_runtime::{Instant, Runtime, Watch};
 use snapdisk_store::Store;
 
 use crate::config::LogConfig;
-use crate::confirmation_rounds::ConfirmationRounds;
 use crate::interface::{LogBatch, RecordSource};
 use crate::lease::{Fenced, Lease};
+use crate::ownership::Ownership;
 use crate::progress::{LogPositions, Progress};
 use crate::recent_entries::RecentEntries;
 use crate::set_copy::SetCopy;
@@ -27,19 +27,9 @@ pub struct Log {
     pub(crate) store: Store,
     pub(crate) config: LogConfig,
     id: LogId,
-    /// The log whose renewals extend `lease`.
-    pub(crate) incarnation: LogId,
-    lease: Arc<Lease>,
-    /// Shared by both logs of an incarnation, like `lease`.
+    pub(crate) ownership: Ownership,
+    /// Shared by both logs of an incarnation.
     pub(crate) set_copy: Arc<SetCopy>,
-    /// Reads and renewals of the incarnation's log state. Also shared by both logs.
-    pub(crate) store_rounds: Arc<ConfirmationRounds>,
-    /// The last confirmed version of the incarnation's log state. Also shared by both logs.
-    pub(crate) renewed_version: Arc<AtomicU64>,
-    /// Heartbeats to the members of the log's replica set.
-    pub(crate) peer_rounds: ConfirmationRounds,
-    /// The earliest expiry of the grants of the log's replica set.
-    grant_expiry: Watch<Instant>,
     has_evicted_records: Watch<bool>,
     is_backlog_paced: AtomicBool,
     sources: Mutex<BTreeMap<VolumeId, Weak<dyn RecordSource>>>,
@@ -61,20 +51,15 @@ impl Log {
         store: Store,
         config: LogConfig,
         id: LogId,
-        lease: Arc<Lease>,
+        ownership: Ownership,
     ) -> Self {
         Self {
             runtime,
             store,
             config,
             id,
-            incarnation: id,
-            lease,
+            ownership,
             set_copy: Arc::default(),
-            store_rounds: Arc::default(),
-            renewed_version: Arc::default(),
-            peer_rounds: ConfirmationRounds::default(),
-            grant_expiry: Watch::default(),
             has_evicted_records: Watch::default(),
             is_backlog_paced: AtomicBool::new(true),
             sources: Mutex::default(),
@@ -92,66 +77,33 @@ impl Log {
     pub(crate) fn create_replicated_log(&self) -> Arc<Self> {
         let (runtime, store) = (self.runtime.clone(), self.store.clone());
         let id = self.id.get_replicated_log();
-        let log = Self::new(runtime, store, self.config.clone(), id, self.lease.clone());
-        let (set_copy, store_rounds) = (self.set_copy.clone(), self.store_rounds.clone());
-        let renewed_version = self.renewed_version.clone();
-        Arc::new(Self { incarnation: self.id, set_copy, store_rounds, renewed_version, ..log })
+        let ownership = self.ownership.create_for_replicated_log();
+        let log = Self::new(runtime, store, self.config.clone(), id, ownership);
+        Arc::new(Self { set_copy: self.set_copy.clone(), ..log })
     }
 
     pub fn get_id(&self) -> LogId {
         self.id
     }
 
+    pub fn get_ownership(&self) -> &Ownership {
+        &self.ownership
+    }
+
     pub fn get_lease(&self) -> &Lease {
-        &self.lease
-    }
-
-    /// Waits for the lease, or for the grants of all members of the log's replica set. Success
-    /// proves that no other server acquired a volume of this log before this call, unless its
-    /// attachment is exclusive or this server's clock has stopped.
-    pub async fn wait_for_lease_or_grants(&self) -> Result<(), Fenced> {
-        if self.lease.is_held() {
-            return Ok(());
-        }
-        // Boxed, since the future of every request contains this one.
-        Box::pin(async {
-            let is_granted = |&expiry: &Instant| self.runtime.now() < expiry;
-            tokio::select! {
-                biased;
-                result = self.lease.wait_until_held() => result,
-                () = self.grant_expiry.wait_until(is_granted) => {
-                    self.runtime.mark_coverage("reply_under_grants");
-                    // A seal of the owner's replica waits for no grant.
-                    if self.lease.is_fenced() { Err(Fenced) } else { Ok(()) }
-                }
-            }
-        })
-        .await
-    }
-
-    /// Reports whether the log commits through its replica set during a store outage.
-    pub fn has_only_grants(&self) -> bool {
-        !self.lease.is_held() && self.has_grants()
-    }
-
-    pub(crate) fn has_grants(&self) -> bool {
-        self.runtime.now() < *self.grant_expiry.lock()
-    }
-
-    pub(crate) fn set_grant_expiry(&self, expiry: Instant) {
-        self.grant_expiry.update(|current| *current = expiry);
+        self.ownership.get_lease()
     }
 
     /// Returns once the lease is held, and the backlog of any store outage is back in memory.
     pub async fn wait_for_outage_recovery(&self) -> Result<(), Fenced> {
-        self.lease.wait_until_held().await?;
+        self.get_lease().wait_until_held().await?;
         self.has_evicted_records.wait_until(|&has_records| !has_records).await;
         Ok(())
     }
 
     /// Reports whether [`Log::wait_for_outage_recovery`] would wait or fail.
     pub fn is_affected_by_outage(&self) -> bool {
-        !self.lease.is_held() || *self.has_evicted_records.lock()
+        !self.get_lease().is_held() || *self.has_evicted_records.lock()
     }
 
     pub fn stop_backlog_pacing(&self) {
@@ -175,7 +127,7 @@ impl Log {
     pub fn add_source(&self, volume: VolumeId, source: Weak<dyn RecordSource>) {
         let previous = self.sources.lock().insert(volume, source);
         assert!(
-            previous.is_none() || self.lease.is_fenced(),
+            previous.is_none() || self.get_lease().is_fenced(),
             "volume {volume} is already a source of log {}",
             self.id
         );

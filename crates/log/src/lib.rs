@@ -3,15 +3,15 @@
 mod cleanup;
 mod closing;
 mod config;
-mod confirmation;
-mod confirmation_rounds;
 mod entry_copy;
 mod handle;
 mod interface;
 pub mod lease;
+pub mod ownership;
 mod pacer;
 mod preparation;
 mod progress;
+mod quorums;
 pub mod rebuild;
 mod recent_entries;
 mod reclamation;
@@ -27,12 +27,12 @@ mod trimmed_ranges;
 mod writer;
 
 pub use self::config::LogConfig;
-pub use self::confirmation::PendingConfirmation;
 pub use self::handle::Log;
 pub use self::interface::{
     BatchContent, EntrySink, InlineBlocks, LogBatch, RecordSource, WritePosition,
 };
 pub use self::progress::LogPositions;
+pub use self::quorums::PEER_COUNT;
 pub use self::start::start_log;
 pub use self::store_writes::{repair_owned_record, retry_write};
 

@@ -38,6 +38,7 @@ async fn send_renewals(
     preparation: Arc<Preparation>,
 ) {
     let (runtime, lease) = (&log.runtime, log.get_lease());
+    let store_check = &log.ownership.store_check;
     let interval = log.config.lease_duration / RENEWALS_PER_LEASE;
     let mut sent_at = runtime.now();
     loop {
@@ -54,7 +55,7 @@ async fn send_renewals(
         next.replica_set_copy = log.set_copy.get_requested_set();
         next.is_overloaded |= log.store.has_congested_shard();
         sent_at = runtime.now();
-        let round = log.store_rounds.start_round();
+        let round = store_check.rounds.start_round();
         let send = || retry_write(runtime, || replace_log_state(&log, &current, &next));
         // The store's own timeouts exceed the lease, and would delay recovery from an outage. The
         // first call is not cancelled, since on a congested store no call may be as fast as this.
@@ -79,9 +80,9 @@ async fn send_renewals(
                 return lease.fence();
             }
         }
-        log.renewed_version.store(next.version, Ordering::Release);
+        store_check.renewed_version.store(next.version, Ordering::Release);
         lease.extend(sent_at);
-        log.store_rounds.confirm_round(round);
+        store_check.rounds.confirm_round(round);
         log.set_copy.mark_stored(next.replica_set_copy);
     }
 }
@@ -142,7 +143,7 @@ async fn replace_or_repair_state(
             outcome.ok_or(error)
         }
         Ok(SwapOutcome::Superseded(stored)) if is_reverted(&stored, current.version) => {
-            Box::pin(log.fence_if_taken_over()).await?;
+            Box::pin(log.ownership.store_check.fence_if_taken_over()).await?;
             if !log.get_lease().is_held() {
                 return Ok(SwapOutcome::Superseded(stored));
             }

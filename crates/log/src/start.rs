@@ -10,10 +10,10 @@ use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
 use crate::config::LogConfig;
-use crate::confirmation::confirm_store_rounds;
 use crate::handle::Log;
 use crate::interface::EntrySink;
 use crate::lease::Lease;
+use crate::ownership::{Ownership, StoreCheck};
 use crate::renewal::{delete_trimmed_entries, renew_lease};
 use crate::writer::write_entries;
 
@@ -27,14 +27,16 @@ pub async fn start_log(
 ) -> Result<Arc<Log>, ObjectError> {
     let lease = Lease::new(runtime.clone(), config.lease_duration);
     let (id, state) = create_log_state(&runtime, &store, &config, shard_index, &lease).await?;
-    let log = Arc::new(Log::new(runtime, store, config, id, Arc::new(lease)));
+    let store_check = Arc::new(StoreCheck::new(runtime.clone(), store.clone(), id, lease));
+    let ownership = Ownership::new(store_check.clone(), config.is_clock_trusted);
+    let log = Arc::new(Log::new(runtime, store, config, id, ownership));
     let guard = FenceGuard(log.clone());
     log.runtime.spawn_detached(async move {
         let log = &guard.0;
         let confirmed_state = Arc::new(Mutex::new(Arc::new(state)));
         let _tasks = [
             log.runtime.spawn(renew_lease(log.clone(), confirmed_state.clone())),
-            log.runtime.spawn(confirm_store_rounds(log.clone())),
+            log.runtime.spawn(store_check.run_rounds(log.config.lease_duration)),
             log.runtime.spawn(delete_trimmed_entries(log.clone(), confirmed_state)),
             log.runtime.spawn(write_entries(log.clone(), log.store.clone(), log.clone(), sink)),
         ];

@@ -40,7 +40,7 @@ pub async fn repair_owned_record<T: Record>(
 ) -> Result<Option<SwapOutcome<T>>, ObjectError> {
     let damage = find_record_damage::<T>(&log.store, key).await?;
     if damage.is_some() {
-        Box::pin(log.fence_if_taken_over()).await?;
+        Box::pin(log.ownership.store_check.fence_if_taken_over()).await?;
     }
     let Some(damage) = damage.filter(|_| log.get_lease().is_held()) else { return Ok(None) };
     log.runtime.record_event(&snapdisk_records::events::DAMAGED_RECORD_REPLACED);

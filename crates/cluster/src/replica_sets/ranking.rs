@@ -2,10 +2,9 @@
 
 use std::collections::BTreeSet;
 
+/// Also the mean load, if every server has a set.
+pub(super) use snapdisk_log::PEER_COUNT;
 use snapdisk_log::replication::ReplicaCandidate;
-
-/// The peers of one set, and so the mean load if every server has a set.
-pub(super) const PEER_COUNT: usize = 2;
 
 pub(super) struct PeerLoad {
     pub candidate: ReplicaCandidate,

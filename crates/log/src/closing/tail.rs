@@ -15,10 +15,11 @@ use snapdisk_replica::GRANT_DURATION;
 use snapdisk_runtime::{Runtime, add_max_clock_drift};
 use snapdisk_store::{PutOutcome, Store};
 
+use crate::quorums::Quorums;
+
 /// An entry of a tail ends with the record that reaches this size.
 const TAIL_ENTRY_BYTES: usize = 1 << 20;
 const MAX_CONCURRENT_UPLOADS: usize = 16;
-const MIN_RESTARTED_COPY_COUNT: usize = 2;
 
 /// Reaches the members of a replica set.
 pub trait ReplicaSealer: Sync {
@@ -113,6 +114,7 @@ pub(crate) async fn recover_tail<S: ReplicaSealer>(
         return Ok(Tail { remaining_grant_milliseconds, ..Tail::new(runtime.random_u64()) });
     }
     let (set, members) = (&replication.set, &replication.set.members);
+    let quorums = Quorums::new(members.len());
     let is_lost = |member: &ReplicaMember| replication.is_lost(member);
     let mut responses = FuturesUnordered::new();
     for member in members {
@@ -121,7 +123,8 @@ pub(crate) async fn recover_tail<S: ReplicaSealer>(
     let (mut copies, mut failed_members) = (Vec::new(), Vec::new());
     while let Some((member, response)) = responses.next().await {
         match response {
-            Ok(Some(copy)) if copy.condition == CopyCondition::Complete => {
+            // The tail comes from this member alone, so one seal has to be a quorum.
+            Ok(Some(copy)) if copy.condition == CopyCondition::Complete && quorums.is_sealed(1) => {
                 let remaining_grant_milliseconds = convert_to_milliseconds(copy.remaining_grant);
                 match upload_tail(runtime, store, log, member, copy.reader).await? {
                     Some(tail) => return Ok(Tail { remaining_grant_milliseconds, ..tail }),
@@ -147,10 +150,9 @@ pub(crate) async fn recover_tail<S: ReplicaSealer>(
         let intact_members = Vec::from_iter(intact_copies.map(|&(member, _)| member));
         let is_lossy = intact_members.is_empty();
         // No second copy would reveal the rollback of a sole one, so only an operator may accept it.
-        // See `models/restarted-replicas.pml`.
         let is_awaited = |it: &&ReplicaMember| !is_lost(it) && !intact_members.contains(it);
         let awaited_members = Vec::from_iter(members.iter().filter(is_awaited));
-        if intact_members.len() < MIN_RESTARTED_COPY_COUNT && !awaited_members.is_empty() {
+        if !quorums.can_detect_rollback(intact_members.len()) && !awaited_members.is_empty() {
             return Err(CloseError::from_members(set, awaited_members));
         }
         let Some((member, copy)) = copies.pop() else {

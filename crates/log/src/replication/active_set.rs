@@ -11,9 +11,10 @@ use snapdisk_replica::{MAX_RECORD_BYTES, ReplicaStream};
 use snapdisk_runtime::{Instant, Runtime, Stage};
 
 use super::backlog::Backlog;
-use crate::confirmation_rounds::RoundNumber;
 use crate::handle::Log;
 use crate::interface::LogBatch;
+use crate::ownership::RoundNumber;
+use crate::quorums::Quorums;
 
 /// Streaming pauses while any member has this much that is neither fsynced nor trimmed.
 const WINDOW_BYTES: usize = 16 << 20;
@@ -27,6 +28,7 @@ pub(super) struct ActiveSet {
     pub description: ReplicaSet,
     /// In the order of `description.members`.
     members: Vec<Member>,
+    quorums: Quorums,
     /// The next record to send, or `None` before the first.
     streamed_end: Option<RecordNumber>,
     /// Each record that a member has not acknowledged, with the time at which it was sent.
@@ -52,6 +54,7 @@ impl ActiveSet {
         };
         let members = streams.into_iter().map(create_member).collect();
         Self {
+            quorums: Quorums::new(description.members.len()),
             description,
             members,
             streamed_end: None,
@@ -68,20 +71,24 @@ impl ActiveSet {
         self.members.iter().any(|member| member.stream.is_failed())
     }
 
-    /// Returns the time until which all members have granted the owner a lease.
+    /// Returns the time until which a quorum has granted the owner a lease.
     pub fn get_grant_expiry(&self) -> Instant {
-        self.members.iter().map(|member| member.stream.get_grant_expiry()).min().unwrap_or_default()
+        let expiries = self.members.iter().map(|member| member.stream.get_grant_expiry());
+        self.quorums.find_grant_expiry(expiries)
     }
 
-    /// Confirms the pending round if all members have granted it, and then starts a requested one.
+    /// Confirms the pending round if a quorum has granted it, and then starts a requested one.
     pub fn advance_confirmation(&mut self, log: &Log) {
         let has_granted =
             |member: &Member| member.stream.get_grant_expiry() >= member.confirming_expiry;
-        if let Some(round) = self.pending_round.take_if(|_| self.members.iter().all(has_granted)) {
-            log.peer_rounds.confirm_round(round);
+        let answer_count = self.members.iter().filter(|member| has_granted(member)).count();
+        let rounds = &log.ownership.peer_rounds;
+        if let Some(round) = self.pending_round.take_if(|_| self.quorums.is_confirmed(answer_count))
+        {
+            rounds.confirm_round(round);
         }
-        if self.pending_round.is_none() && log.peer_rounds.has_request() {
-            self.pending_round = Some(log.peer_rounds.start_round());
+        if self.pending_round.is_none() && rounds.has_request() {
+            self.pending_round = Some(rounds.start_round());
             for member in &mut self.members {
                 member.confirming_expiry = member.stream.request_grant(log.runtime.now());
             }
@@ -148,14 +155,14 @@ impl ActiveSet {
         records.for_each(|&(_, sent_at)| runtime.record_stage(stage, sent_at));
     }
 
-    /// Records a member's acknowledgement. Returns the end of the records that all members have.
+    /// Records a member's acknowledgement. Returns the end of the committed records.
     pub fn record_acknowledgement(&mut self, index: usize, end: RecordNumber) -> RecordNumber {
         let member = &mut self.members[index];
         member.acknowledged_end = member.acknowledged_end.max(end);
         let ends = self.members.iter().map(|member| member.acknowledged_end);
-        let common_end = ends.min().unwrap_or_default();
-        while self.send_times.pop_front_if(|(number, _)| *number < common_end).is_some() {}
-        common_end
+        let committed_end = self.quorums.find_committed_end(ends);
+        while self.send_times.pop_front_if(|(number, _)| *number < committed_end).is_some() {}
+        committed_end
     }
 
     /// The log state proves the entries of the records below `end`. Until then members keep stored

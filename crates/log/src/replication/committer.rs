@@ -17,8 +17,8 @@ use super::active_set::ActiveSet;
 use super::backlog::Backlog;
 use super::evicted::EvictedRecord;
 use super::interface::ReplicationStatus;
-use crate::confirmation_rounds::RoundNumber;
 use crate::handle::{Log, SourcedBatch};
+use crate::ownership::RoundNumber;
 use crate::progress::LogPositions;
 use crate::writer::EntryQueue;
 
@@ -125,7 +125,7 @@ impl Committer {
     pub async fn start_peer_rounds(self: Arc<Self>) {
         let mut round = RoundNumber::default();
         loop {
-            round = self.log.peer_rounds.wait_for_request(round).await;
+            round = self.log.ownership.peer_rounds.wait_for_request(round).await;
             if let Some(set) = &mut self.state.lock().set {
                 set.advance_confirmation(&self.log);
             }
@@ -137,7 +137,7 @@ impl Committer {
     pub fn activate_set(&self, mut set: ActiveSet) {
         let mut state = self.state.lock();
         set.send_records(&self.log, &state.backlog);
-        self.log.set_grant_expiry(set.get_grant_expiry());
+        self.log.ownership.set_grant_expiry(set.get_grant_expiry());
         set.advance_confirmation(&self.log);
         state.own_replica = Some(set.get_own_replica().clone());
         assert!(state.set.replace(set).is_none(), "the previous set was not retired");
@@ -146,7 +146,7 @@ impl Committer {
     /// Stops using the set, and returns once the store has every record that it has acknowledged.
     pub async fn retire_set(&self) {
         let set = self.state.lock().set.take();
-        self.log.set_grant_expiry(Instant::default());
+        self.log.ownership.set_grant_expiry(Instant::default());
         self.entry_due.notify_one();
         let acknowledged = self.log.get_positions().acknowledged;
         self.stored_end.wait_until(|&stored| stored >= acknowledged).await;
@@ -179,12 +179,12 @@ impl Committer {
             (_, None) => {}
             (StreamEvent::Durable(end), Some(set)) => {
                 set.record_latencies(&self.log.runtime, index, end);
-                let common_end = set.record_acknowledgement(index, end);
-                *replica_commit_count += self.log.acknowledge_records(common_end);
+                let committed_end = set.record_acknowledgement(index, end);
+                *replica_commit_count += self.log.acknowledge_records(committed_end);
                 set.send_records(&self.log, backlog);
             }
             (StreamEvent::Granted(_), Some(set)) => {
-                self.log.set_grant_expiry(set.get_grant_expiry());
+                self.log.ownership.set_grant_expiry(set.get_grant_expiry());
                 set.advance_confirmation(&self.log);
             }
             (StreamEvent::Failed, Some(_)) => self.entry_due.notify_one(),

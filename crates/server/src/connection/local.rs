@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join;
-use snapdisk_block::{Operation, Output, Query, QueryKind};
+use snapdisk_block::{Operation, Query, QueryKind};
 use snapdisk_blockmap::reader::SnapshotReader;
 use snapdisk_cluster::OwnerError;
 use snapdisk_format::WriteSequence;
@@ -12,7 +11,7 @@ use snapdisk_format::manifest::{ClientConnection, Incarnation};
 use snapdisk_nbd::Request;
 use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_volume::BufferPermit;
-use snapdisk_volume::volume::{Session, SessionKind, Volume, VolumeError};
+use snapdisk_volume::volume::{Reply, Session, SessionKind, Volume, VolumeError};
 
 use super::abandoned_writes::{AcknowledgementBarrier, OrderGuard, WriteGuard};
 use super::context::ConnectionContext;
@@ -20,7 +19,7 @@ use super::export_name::create_stale_token_error;
 use super::in_flight::{BackendEnd, InFlight, Outcome, PendingRequest};
 use super::link::{Binding, VolumeView};
 use super::origin::Origin;
-use crate::export::{Export, ExportSource, Reservation, ThrottleDelay};
+use crate::export::{ConfirmedOutput, Export, ExportSource, Reservation, ThrottleDelay};
 
 pub(super) struct LocalBackend {
     runtime: Runtime,
@@ -138,10 +137,7 @@ impl LocalBackend {
                 executor.convert_result(&request, output)
             }),
             Operation::Flush => in_flight.run_request(&self.runtime, pending, async move {
-                // A flush also covers other connections, which may have written to a later owner.
-                let export = &executor.export;
-                let result = try_join(export.flush_writes(), export.confirm_reply()).await;
-                executor.convert_result(&request, result.map(|_| Output::Done))
+                executor.convert_result(&request, executor.export.execute_plain_flush().await)
             }),
             Operation::Write { .. } => {
                 let result = self.get_guard().apply_write(&executor.export, &pending, permit).await;
@@ -167,7 +163,7 @@ impl LocalBackend {
     pub async fn wait_for_lease(&self) -> Result<(), BackendEnd> {
         self.executor.export.get_session().into_iter().for_each(Session::mark_as_established);
         self.order.iter().for_each(OrderGuard::record_control_request);
-        Ok(self.executor.export.wait_for_lease().await?)
+        Ok(self.executor.export.confirm_reply(Reply::Heartbeat, ()).await?)
     }
 
     pub async fn wait_until_ended(&self) -> BackendEnd {
@@ -184,7 +180,7 @@ impl Executor {
         &self,
         query: Query,
         delay: Option<ThrottleDelay>,
-    ) -> Result<Output, VolumeError> {
+    ) -> Result<ConfirmedOutput, VolumeError> {
         let output = self.export.execute_query(query, delay).await?;
         if self.needs_durable_reads
             && query.kind != QueryKind::Prefetch
@@ -201,26 +197,24 @@ impl Executor {
         request: &Request,
         resend_time: Instant,
         sequence: WriteSequence,
-    ) -> Result<Output, VolumeError> {
+    ) -> Result<ConfirmedOutput, VolumeError> {
         let delay = self.export.meter_write(request.get_payload_length());
-        let commit = async {
-            match request.is_fua() {
-                true => self.export.wait_until_durable(sequence).await,
-                // Otherwise a later owner's reads and snapshots could lack an acknowledged write.
-                false => self.export.confirm_reply().await,
-            }
-        };
+        let commit = self.export.finish_plain_write(sequence, request.is_fua());
         // The delay starts first, since it charges a write whose client leaves during the commit.
-        futures::future::join(self.export.wait_for_delay(delay), commit).await.1?;
+        let output = futures::future::join(self.export.wait_for_delay(delay), commit).await.1?;
         let barrier = self.barrier.as_ref().expect("validation refuses writes to a snapshot");
         barrier.wait_until_acknowledgeable(&self.export).await?;
         barrier.check_clock_stop(request, resend_time)?;
-        Ok(Output::Done)
+        Ok(output)
     }
 
-    fn convert_result(&self, request: &Request, result: Result<Output, VolumeError>) -> Outcome {
+    fn convert_result(
+        &self,
+        request: &Request,
+        result: Result<ConfirmedOutput, VolumeError>,
+    ) -> Outcome {
         Ok(request.convert_result(match result {
-            Ok(output) => Ok(output),
+            Ok(output) => Ok(output.into()),
             Err(error) => {
                 Err(self.export.classify_error(decode_operation(request), &error).ok_or(error)?)
             }

@@ -15,6 +15,7 @@ mod priority;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::try_join;
 use snapdisk_block::{
     BlockError, MAX_DATA_RANGES_QUERY_BYTES, Operation, Output, Query, QueryKind, WriteKind,
 };
@@ -22,7 +23,7 @@ use snapdisk_blockmap::reader::SnapshotReader;
 use snapdisk_format::{VolumeId, WriteSequence};
 use snapdisk_runtime::{FairBudget, FairPermit, Runtime, TenantId};
 use snapdisk_volume::BufferPermit;
-use snapdisk_volume::volume::{Session, VolumeError, Write, WriteData};
+use snapdisk_volume::volume::{Reply, Session, VolumeError, Write, WriteData};
 
 pub(crate) use budgets::{ConnectionBudget, REQUEST_OVERHEAD_BYTES, create_request_budget};
 use budgets::{MAX_QUERY_BYTES, ReservedData, estimate_query_memory};
@@ -91,6 +92,16 @@ impl Reservation {
             Self::WriteBuffer(permit) => WriteData::Bytes(payload, permit),
             _ => unreachable!("the request was not admitted as a write"),
         }
+    }
+}
+
+/// The output of a request that has its proof of ownership, or of a snapshot's, which needs none.
+/// Only [`Export`] creates one.
+pub(crate) struct ConfirmedOutput(Output);
+
+impl From<ConfirmedOutput> for Output {
+    fn from(output: ConfirmedOutput) -> Self {
+        output.0
     }
 }
 
@@ -187,7 +198,7 @@ impl Export {
         &self,
         query: Query,
         delay: Option<ThrottleDelay>,
-    ) -> Result<Output, VolumeError> {
+    ) -> Result<ConfirmedOutput, VolumeError> {
         let mut permit = None;
         if delay.is_some() {
             self.wait_for_delay(delay).await;
@@ -208,12 +219,12 @@ impl Export {
         } else {
             self.read_source(query).await?
         };
-        Ok(match (output, permit) {
+        Ok(ConfirmedOutput(match (output, permit) {
             (Output::Data(data), Some(_permit)) => {
                 Output::Data(Bytes::from_owner(ReservedData { data, _permit }))
             }
             (output, _) => output,
-        })
+        }))
     }
 
     /// Counts a write against the volume's limits. Call it once for each write.
@@ -257,7 +268,7 @@ impl Export {
         match kind {
             QueryKind::Read => {
                 let data = match &self.source {
-                    Volume(session) => session.read(offset, length).await?,
+                    Volume(session) => session.read(offset, length).await?.confirm().await?,
                     Snapshot(reader) => reader.read(offset, length).await?,
                 };
                 self.resources.metrics.read_count.inc();
@@ -267,7 +278,9 @@ impl Export {
             QueryKind::DataRanges => Box::pin(self.find_data_ranges(query)).await,
             QueryKind::Prefetch => {
                 match &self.source {
-                    Volume(session) => Box::pin(session.prefetch(offset, length.into())).await?,
+                    Volume(session) => {
+                        Box::pin(session.prefetch(offset, length.into())).await?.confirm().await?
+                    }
                     Snapshot(reader) => Box::pin(reader.prefetch(offset, length.into())).await,
                 }
                 Ok(Output::Done)
@@ -275,8 +288,7 @@ impl Export {
         }
     }
 
-    /// Applies `write` if `precondition` holds under the volume's lock. [`Self::wait_for_lease`]
-    /// must succeed before the write is acknowledged.
+    /// Applies `write` if `precondition` holds under the volume's lock.
     pub async fn apply_write(
         &self,
         write: Write,
@@ -298,20 +310,29 @@ impl Export {
         self.measure_flush(session.flush()).await
     }
 
-    /// Makes the write that returned `sequence`, and all earlier ones, durable.
-    pub async fn wait_until_durable(&self, sequence: WriteSequence) -> Result<(), VolumeError> {
-        self.measure_flush(self.get_writable_session().wait_until_durable(sequence)).await
+    /// Executes a plain connection's flush. Its proof of ownership overlaps the commit.
+    pub async fn execute_plain_flush(&self) -> Result<ConfirmedOutput, VolumeError> {
+        let confirmation = self.confirm_reply(Reply::PlainFlush, Output::Done);
+        Ok(ConfirmedOutput(try_join(self.flush_writes(), confirmation).await?.1))
     }
 
-    /// See [`Session::confirm_reply`]. A snapshot needs no confirmation.
-    pub async fn confirm_reply(&self) -> Result<(), VolumeError> {
-        let Some(session) = self.get_session() else { return Ok(()) };
-        session.confirm_reply().await
+    /// Waits until a plain connection may acknowledge the write that returned `sequence`.
+    pub async fn finish_plain_write(
+        &self,
+        sequence: WriteSequence,
+        is_fua: bool,
+    ) -> Result<ConfirmedOutput, VolumeError> {
+        if is_fua {
+            self.measure_flush(self.get_writable_session().wait_until_durable(sequence)).await?;
+            return Ok(ConfirmedOutput(Output::Done));
+        }
+        self.confirm_reply(Reply::UnflushedWrite, ConfirmedOutput(Output::Done)).await
     }
 
-    pub async fn wait_for_lease(&self) -> Result<(), VolumeError> {
-        let Some(session) = self.get_session() else { return Ok(()) };
-        session.wait_for_lease().await
+    /// Returns `value` once it may be sent as a `reply`. A snapshot has no owner, and needs no proof.
+    pub async fn confirm_reply<T>(&self, reply: Reply, value: T) -> Result<T, VolumeError> {
+        let Some(session) = self.get_session() else { return Ok(value) };
+        session.get_volume().confirm_reply(reply, value).await
     }
 
     /// Returns the error that every further request would get.
@@ -346,7 +367,9 @@ impl Export {
         };
         let (offset, length) = (query.offset, covered_length.into());
         let ranges = match &self.source {
-            ExportSource::Volume(session) => session.get_data_ranges(offset, length).await?,
+            ExportSource::Volume(session) => {
+                session.get_data_ranges(offset, length).await?.confirm().await?
+            }
             ExportSource::Snapshot(reader) => reader.get_data_ranges(offset, length).await?,
         };
         Ok(Output::DataRanges { length: covered_length, ranges })

@@ -23,7 +23,7 @@ use snapdisk_protocol::gateway::{
 use snapdisk_runtime::{
     BatchLimiter, Connection, InlineTasks, Task, TimeoutError, Watch, run_with_inline_wakes,
 };
-use snapdisk_volume::volume::{Session, VolumeError, Write, WriteData};
+use snapdisk_volume::volume::{Reply, Session, VolumeError, Write, WriteData};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
 use super::discovery::sample_server_addresses;
@@ -155,7 +155,10 @@ pub(super) async fn get_progress(export: &Export) -> Result<Opened, Refusal> {
     if let Some(error) = export.wait_until_ended().now_or_never() {
         return Err(convert_volume_error(error));
     }
-    export.wait_for_lease().await.map_err(convert_volume_error)?;
+    let numbers = export
+        .confirm_reply(Reply::GatewayProgress, numbers)
+        .await
+        .map_err(convert_volume_error)?;
     let size_bytes = export.get_size_bytes();
     let progress = Progress { applied: numbers.applied, durable: numbers.durable, size_bytes };
     Ok(Opened { progress, applied_hash: numbers.applied_hash })
@@ -257,7 +260,7 @@ impl Link {
                 return self.end_link(Refusal::Unavailable(message.to_owned()));
             }
         };
-        let (answer, payload) = match result {
+        let (answer, payload) = match result.map(Output::from) {
             Ok(Output::Done) => (Answer::Done, Bytes::new()),
             Ok(Output::Data(data)) => (Answer::Done, data),
             Ok(Output::DataRanges { ranges, .. }) => (Answer::DataRanges(ranges), Bytes::new()),
@@ -438,7 +441,8 @@ impl Receiver<'_> {
         Some(runtime.spawn(async move {
             let Some(session) = link.export.get_session() else { return };
             // The write repeats these reads, and reports their errors.
-            join_all(blocks.iter().map(|block| session.read(block.get_offset(), 1))).await;
+            let read = async |offset| session.read(offset, 1).await.ok()?.confirm().await.ok();
+            join_all(blocks.iter().map(|block| read(block.get_offset()))).await;
         }))
     }
 

@@ -27,7 +27,7 @@ use snapdisk_protocol::gateway::{
 };
 use snapdisk_records::{read_manifest, read_snapshot_source};
 use snapdisk_runtime::Task;
-use snapdisk_volume::volume::SessionKind;
+use snapdisk_volume::volume::{Reply, SessionKind};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::admission::CallAdmission;
@@ -206,8 +206,8 @@ impl GatewayService {
         let confirm_without_lease = async {
             let volume = self.node.get_latest_engine().get_volume(volume)?;
             volume.wait_for_store_outage().await;
-            Box::pin(volume.confirm_ownership()).await.ok()?;
-            Some(VolumeLocation::Local(volume))
+            let location = VolumeLocation::Local(volume.clone());
+            Box::pin(volume.confirm_reply(Reply::ManifestLookup, location)).await.ok()
         };
         tokio::select! {
             biased;

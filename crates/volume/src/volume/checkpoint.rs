@@ -20,7 +20,7 @@ use tokio::sync::oneshot;
 use super::batch::{Batch, EVICTED_BATCH_POLL_INTERVAL, Source};
 use super::overlay::Layer;
 use super::state::{FrozenWrites, State};
-use super::{Volume, VolumeError};
+use super::{Reply, Volume, VolumeError};
 
 /// An exclusive checkpoint pauses the volume once at most this many blocks remain to be written.
 pub(super) const MAX_PAUSED_BLOCK_COUNT: u64 = 256;
@@ -163,7 +163,7 @@ impl Volume {
                 lease.wait_until_held().await?;
                 // Without a CAS, the result may rest on a replaced manifest.
                 if result.is_err() || volume.get_manifest().version == version {
-                    volume.confirm_ownership().await?;
+                    return volume.confirm_reply(Reply::ManifestLookup, result).await?;
                 }
                 result
             };
@@ -369,9 +369,8 @@ impl Volume {
                 SwapOutcome::Applied(stored) => manifest = Arc::new(stored),
                 // Only a takeover or this release lets another server write a newer manifest.
                 SwapOutcome::Superseded(stored) if is_release && stored.version > next.version => {
-                    self.confirm_ownership().await?;
+                    manifest = Arc::new(self.confirm_reply(Reply::ManifestLookup, stored).await?);
                     runtime.mark_coverage("release_superseded");
-                    manifest = Arc::new(stored);
                 }
                 SwapOutcome::Superseded(stored) => {
                     tracing::warn!(volume = %self.0.id, epoch = %stored.epoch, "another server has taken over a volume");

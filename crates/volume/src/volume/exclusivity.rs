@@ -2,38 +2,13 @@
 //!
 //! That is possible only while the manifest marks the attachment as exclusive. The lease then covers
 //! only the requests of an open gateway link, which are right because the gateway is the one writer
-//! and has one link. Every other reply needs a manifest CAS, or [`Volume::confirm_ownership`].
-
-use snapdisk_log::lease::Fenced;
+//! and has one link. Every other reply needs a manifest CAS, or a read of the log state.
 
 use super::checkpoint::keep_manifest;
 use super::state::State;
 use super::{UpdateKind, Volume, VolumeError};
 
 impl Volume {
-    /// Success proves that no other server took the volume over before this call.
-    pub async fn confirm_ownership(&self) -> Result<(), VolumeError> {
-        let log = &self.0.log;
-        if self.0.state.read(State::may_be_exclusive) {
-            Box::pin(self.confirm_no_early_takeover()).await?;
-            return Ok(log.wait_for_lease_or_grants().await?);
-        }
-        Ok(log.wait_for_confirmation(log.request_confirmation()).await?)
-    }
-
-    /// An early takeover also seals a member, so the replica set can confirm in a store outage.
-    async fn confirm_no_early_takeover(&self) -> Result<(), Fenced> {
-        let confirm_through_set = async {
-            self.wait_for_store_outage().await;
-            self.0.log.confirm_no_seal().await;
-        };
-        tokio::select! {
-            biased;
-            result = self.0.log.confirm_no_takeover() => result,
-            () = confirm_through_set, if self.is_replicated() => Ok(()),
-        }
-    }
-
     /// Returns once any takeover waits for the lease. The caller must hold a plain session.
     pub(super) async fn end_exclusivity(&self) -> Result<(), VolumeError> {
         if self.0.state.read(State::may_be_exclusive) {

@@ -15,6 +15,7 @@ mod pipeline;
 mod read;
 mod registry;
 mod repair;
+mod replies;
 mod session;
 mod spill;
 mod state;
@@ -39,6 +40,7 @@ pub use self::checkpoint::{ReleaseKind, UpdateKind};
 use self::commit_times::CommitTimes;
 pub use self::error::VolumeError;
 pub(crate) use self::registry::VolumeRegistry;
+pub use self::replies::Reply;
 pub use self::session::{GatewayProgress, Session, SessionKind};
 pub use self::state::GatewayAbsence;
 pub(crate) use self::state::MAX_GENERATION_AGE;
@@ -135,7 +137,7 @@ impl Volume {
         self.0.id
     }
 
-    /// Returns the last stored manifest. [`Volume::confirm_ownership`] proves that it is current.
+    /// Returns the last stored manifest. A reply that depends on it is a [`Reply::ManifestLookup`].
     pub fn get_manifest(&self) -> Arc<Versioned<Manifest>> {
         self.0.state.read(|state| state.get_manifest().clone())
     }

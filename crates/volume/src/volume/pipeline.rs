@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_format::block::ObjectBuilder;
@@ -21,7 +20,6 @@ use crate::context::Context;
 
 /// The blocks that a bulk upload compresses before it lets other tasks run.
 const BLOCKS_PER_YIELD: usize = 64;
-const OUTAGE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl RecordSource for Shared {
     fn take_batches(&self, number: EntryNumber) -> Vec<LogBatch> {
@@ -114,9 +112,7 @@ impl Volume {
     /// Returns once only the replica set can commit. A store that is merely congested does not
     /// count, since streamed blocks are uploaded twice.
     pub async fn wait_for_store_outage(&self) {
-        while !self.0.log.has_only_grants() {
-            self.0.context.runtime.sleep(OUTAGE_POLL_INTERVAL).await;
-        }
+        self.0.log.get_ownership().wait_for_store_outage().await;
     }
 }
 

@@ -9,12 +9,13 @@ use snapdisk_blockmap::reader::rejection::delay_rejected_read;
 use snapdisk_format::block::VerifiedBlock;
 use snapdisk_format::root::Root;
 use snapdisk_format::{BLOCK_SIZE, BlockIndex, keys};
+use snapdisk_log::ownership::Unconfirmed;
 use snapdisk_records::ObjectError;
 use snapdisk_runtime::TenantId;
 
 use super::batch::{EVICTED_BATCH_POLL_INTERVAL, EvictedBatch, Source};
 use super::state::State;
-use super::{Session, VolumeError};
+use super::{Reply, Session, VolumeError};
 
 /// Bounds the time for which a query of data ranges keeps the volume's lock and its thread.
 const MAX_OVERLAY_BLOCKS_PER_STEP: u64 = 1024;
@@ -46,14 +47,31 @@ impl ReadPlan {
     }
 }
 
+/// Why the blocks of a [`ReadPlan`] have to be looked up again.
+#[derive(Debug, thiserror::Error)]
+enum FetchError {
+    #[error("an evicted batch is unavailable")]
+    EvictedBatchUnavailable,
+    #[error(transparent)]
+    Object(#[from] ObjectError),
+}
+
 impl Session {
-    pub async fn read(&self, offset: u64, length: u32) -> Result<Bytes, VolumeError> {
-        // The confirmation follows the lookup, which could otherwise find a fenced write, and
-        // overlaps the fetches.
-        let (_, data, confirmation) =
-            self.read_with_plan(offset, length.into(), || self.confirm_reply()).await?;
-        confirmation.await?;
-        Ok(slice_request(data.into(), offset, length))
+    pub async fn read(
+        &self,
+        offset: u64,
+        length: u32,
+    ) -> Result<Unconfirmed<'_, Bytes>, VolumeError> {
+        let mut plan = self.create_plan(offset, length.into()).await?;
+        loop {
+            let fetch = |plan| async move {
+                Ok(slice_request(self.read_planned_blocks(plan).await?.into(), offset, length))
+            };
+            match self.volume.start_proof(Reply::Query, &plan).fetch_content(fetch).await {
+                Ok(data) => return Ok(data),
+                Err(error) => plan = self.renew_plan(plan, error).await?,
+            }
+        }
     }
 
     /// Returns the ascending byte ranges that may hold data. The rest reads as zeros.
@@ -61,7 +79,7 @@ impl Session {
         &self,
         offset: u64,
         length: u64,
-    ) -> Result<Vec<Range<u64>>, VolumeError> {
+    ) -> Result<Unconfirmed<'_, Vec<Range<u64>>>, VolumeError> {
         let mut remaining =
             self.read_when_serving(|state| state.check_range(offset, length)).await?;
         let mut blocks = RangeSet::new();
@@ -75,14 +93,13 @@ impl Session {
             blocks.extend(loop {
                 match self.find_data_blocks(&plan).await {
                     Ok(blocks) => break blocks,
-                    Err(error) => plan = self.renew_plan(plan, error).await?,
+                    Err(error) => plan = self.renew_plan(plan, error.into()).await?,
                 }
             });
             remaining.start = plan.blocks.end;
             self.volume.0.context.runtime.yield_now().await;
         }
-        self.confirm_reply().await?;
-        Ok(clip_to_request(blocks, offset, length))
+        Ok(self.volume.start_proof(Reply::Query, clip_to_request(blocks, offset, length)))
     }
 
     /// Makes the applied writes to a range durable. Returns at once if they already are.
@@ -112,32 +129,30 @@ impl Session {
     }
 
     /// Loads a range into the caches.
-    pub async fn prefetch(&self, offset: u64, length: u64) -> Result<(), VolumeError> {
+    pub async fn prefetch(
+        &self,
+        offset: u64,
+        length: u64,
+    ) -> Result<Unconfirmed<'_, ()>, VolumeError> {
         let locate = |state: &State| {
             Ok((state.check_range(offset, length)?, state.get_manifest().root.clone()))
         };
         let (blocks, root) = self.read_when_serving(locate).await?;
         self.volume.0.reader.prefetch(&root, blocks).await;
-        self.wait_for_lease().await
+        Ok(self.volume.start_proof(Reply::Heartbeat, ()))
     }
 
-    /// Reads whole blocks. Also returns the plan that found them, and the output of the call of
-    /// `after_lookup` that followed its creation. It does not check the lease.
-    pub(super) async fn read_with_plan<T>(
+    /// Reads the whole blocks that a partial write modifies, and returns the plan that found them.
+    /// The content is no reply, so it needs no proof of ownership.
+    pub(super) async fn read_merge_base(
         &self,
         offset: u64,
         length: u64,
-        after_lookup: impl Fn() -> T,
-    ) -> Result<(ReadPlan, Vec<u8>, T), VolumeError> {
+    ) -> Result<(ReadPlan, Vec<u8>), VolumeError> {
         let mut plan = self.create_plan(offset, length).await?;
         loop {
-            let output = after_lookup();
             match self.read_planned_blocks(&plan).await {
-                Ok(Some(data)) => return Ok((plan, data, output)),
-                Ok(None) => {
-                    self.volume.0.context.runtime.sleep(EVICTED_BATCH_POLL_INTERVAL).await;
-                    plan = self.create_plan(offset, length).await?;
-                }
+                Ok(data) => return Ok((plan, data)),
                 Err(error) => plan = self.renew_plan(plan, error).await?,
             }
         }
@@ -153,29 +168,34 @@ impl Session {
     async fn renew_plan(
         &self,
         failed: ReadPlan,
-        error: ObjectError,
+        error: FetchError,
     ) -> Result<ReadPlan, VolumeError> {
-        if let ObjectError::Store(_) = error {
-            delay_rejected_read(&self.volume.0.context.runtime).await;
-            return self
-                .read_when_serving(|state| Ok(ReadPlan::new(state, failed.blocks.clone())))
-                .await;
-        }
+        let runtime = &self.volume.0.context.runtime;
+        let create_plan = |state: &State| Ok(ReadPlan::new(state, failed.blocks.clone()));
+        let error = match error {
+            FetchError::EvictedBatchUnavailable => {
+                runtime.sleep(EVICTED_BATCH_POLL_INTERVAL).await;
+                return self.read_when_serving(create_plan).await;
+            }
+            FetchError::Object(ObjectError::Store(_)) => {
+                delay_rejected_read(runtime).await;
+                return self.read_when_serving(create_plan).await;
+            }
+            FetchError::Object(error) => error,
+        };
         // A collector can act on a manifest before the owner has seen its confirmation.
         drop(self.volume.0.manifest_lock.lock().await);
-        self.volume.confirm_ownership().await?;
-        let plan =
-            self.read_when_serving(|state| Ok(ReadPlan::new(state, failed.blocks.clone()))).await?;
+        let error = self.volume.confirm_reply(Reply::ManifestLookup, error).await?;
+        let plan = self.read_when_serving(create_plan).await?;
         if plan == failed {
             tracing::error!(volume = %self.volume.0.id, blocks = ?plan.blocks, %error, "a read failed");
             return Err(error.into());
         }
-        self.volume.0.context.runtime.mark_coverage("read_replanned");
+        runtime.mark_coverage("read_replanned");
         Ok(plan)
     }
 
-    /// Returns `None` if an evicted batch of `plan` is unavailable.
-    async fn read_planned_blocks(&self, plan: &ReadPlan) -> Result<Option<Vec<u8>>, ObjectError> {
+    async fn read_planned_blocks(&self, plan: &ReadPlan) -> Result<Vec<u8>, FetchError> {
         let first_block = plan.blocks.start;
         let get_offset = |block: BlockIndex| (block - first_block) as usize * BLOCK_SIZE;
         let mut output = vec![0; get_offset(plan.blocks.end)];
@@ -208,7 +228,7 @@ impl Session {
             let slots = &self.volume.0.context.evicted_read_slots;
             let _slot = Box::pin(slots.reserve(TenantId(self.volume.0.id.0), 1)).await;
             if Box::pin(batch.read_ranges(ranges, first_block, &mut output)).await.is_none() {
-                return Ok(None);
+                return Err(FetchError::EvictedBatchUnavailable);
             }
         }
         if !stored_blocks.is_empty() {
@@ -226,7 +246,7 @@ impl Session {
                 .read(&plan.root, &plan.root_ranges, first_block, &mut output)
                 .await?;
         }
-        Ok(Some(output))
+        Ok(output)
     }
 
     async fn find_data_blocks(&self, plan: &ReadPlan) -> Result<RangeSet<BlockIndex>, ObjectError> {

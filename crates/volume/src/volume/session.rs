@@ -7,7 +7,7 @@ use snapdisk_format::manifest::{ClientConnection, GatewayPosition, IoLimits, Wri
 use snapdisk_format::{AttachmentId, ExportToken, WriteSequence};
 
 use super::state::State;
-use super::{DetachKind, Volume, VolumeError};
+use super::{DetachKind, Reply, Volume, VolumeError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SessionKind {
@@ -99,7 +99,7 @@ impl Volume {
             self.end_exclusivity().await?;
         }
         // A replaced owner does not know the current token, and a gateway must not return to it.
-        self.confirm_ownership().await?;
+        let result = self.confirm_reply(Reply::ManifestLookup, result).await?;
         tokio::select! {
             biased;
             saved = self.0.acquired_version.clone() => saved.map_err(|_| VolumeError::Fenced)?,
@@ -172,19 +172,6 @@ impl Session {
         self.connection_id.is_some_and(is_sole_writer)
     }
 
-    /// Must succeed between [`Session::apply_write`] and the write's acknowledgement.
-    pub async fn wait_for_lease(&self) -> Result<(), VolumeError> {
-        Ok(self.volume.0.log.wait_for_lease_or_grants().await?)
-    }
-
-    /// Starts a confirmation at once. Its success proves that no other server acquired the volume
-    /// before this call. With a trusted clock it is [`Self::wait_for_lease`].
-    pub fn confirm_reply(&self) -> impl Future<Output = Result<(), VolumeError>> {
-        let log = &self.volume.0.log;
-        let confirmation = log.request_confirmation();
-        async move { Ok(log.wait_for_confirmation(confirmation).await?) }
-    }
-
     /// Makes all writes that the volume has applied so far durable.
     pub async fn flush(&self) -> Result<(), VolumeError> {
         let sequence = self.update_when_serving(|state| Ok(state.flush_applied_writes())).await?;
@@ -204,7 +191,7 @@ impl Session {
             return Err(VolumeError::Fenced);
         }
         self.volume.0.flush_count.add(1);
-        self.wait_for_lease().await
+        self.volume.confirm_reply(Reply::Commit, ()).await
     }
 
     /// Returns zeros unless this is a gateway whose attachment the volume still has.

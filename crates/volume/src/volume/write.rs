@@ -247,8 +247,8 @@ impl Session {
     ) -> Result<MergedBlock, VolumeError> {
         let block_start = index.get_offset();
         let overlap = intersect_ranges(range, &(block_start..block_start + BLOCK_BYTES));
-        let (base, mut block, ()) =
-            self.read_with_plan(overlap.start, overlap.end - overlap.start, || ()).await?;
+        let (base, mut block) =
+            self.read_merge_base(overlap.start, overlap.end - overlap.start).await?;
         let target = &mut block
             [(overlap.start - block_start) as usize..(overlap.end - block_start) as usize];
         match bytes {

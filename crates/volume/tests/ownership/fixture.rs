@@ -152,7 +152,15 @@ pub async fn save_block(session: &Session, block: u64, value: u8) {
 
 /// Returns the value that fills a block.
 pub async fn read_block(session: &Session, block: u64) -> u8 {
-    let data = session.read(block * 4096, 4096).await.unwrap();
+    let data = read_range(session, block * 4096, 4096).await.unwrap();
     assert!(data.iter().all(|&byte| byte == data[0]), "block {block} has mixed content");
     data[0]
+}
+
+pub async fn read_range(
+    session: &Session,
+    offset: u64,
+    length: u32,
+) -> Result<bytes::Bytes, VolumeError> {
+    Ok(session.read(offset, length).await?.confirm().await?)
 }

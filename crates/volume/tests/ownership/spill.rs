@@ -9,7 +9,9 @@ use snapdisk_log::takeover::{read_log_state, reclaim_log};
 use snapdisk_store::{PutCondition, StoreBackend};
 use snapdisk_volume::volume::{Session, UpdateKind, VolumeError, Write, WriteData};
 
-use crate::fixture::{Fixture, PLAIN, Server, VOLUME, read_block, run_test, save_block, try_write};
+use crate::fixture::{
+    Fixture, PLAIN, Server, VOLUME, read_block, read_range, run_test, save_block, try_write,
+};
 
 /// Covers a checkpoint, a renewal and a deletion of trimmed entries.
 const CLEANUP_DURATION: Duration = Duration::from_secs(60);
@@ -81,7 +83,7 @@ fn damaged_map_holds_no_log_and_loses_no_write() {
 
         let (third, session) = fixture.take_over(&second).await;
         assert_eq!(read_blocks(&session, [1, 2, 3, 5, 6, 611]).await, [0, 3, 6, 7, 6, 4]);
-        assert!(matches!(session.read(0, 1).await, Err(VolumeError::Object(_))));
+        assert!(matches!(read_range(&session, 0, 1).await, Err(VolumeError::Object(_))));
         fixture.runtime.sleep(CLEANUP_DURATION).await;
         assert_eq!(fixture.list_dependents(second.get_log()).await, []);
 
@@ -106,7 +108,7 @@ fn damaged_block_in_a_closed_log_keeps_only_that_log() {
         save_block(&session, 1, 2).await;
         fixture.runtime.sleep(CLEANUP_DURATION).await;
         assert_eq!(fixture.list_log_entries(second.get_log()), [""; 0]);
-        assert!(matches!(session.read(0, 1).await, Err(VolumeError::Object(_))));
+        assert!(matches!(read_range(&session, 0, 1).await, Err(VolumeError::Object(_))));
         assert_eq!(fixture.list_dependents(first.get_log()).await, [VOLUME]);
 
         fixture.restore_object(&key, entry).await;
@@ -136,7 +138,7 @@ fn damaged_entry_of_the_open_log_is_kept_until_its_repair() {
         let (_second, session) = fixture.take_over(&first).await;
         fixture.runtime.sleep(CLEANUP_DURATION).await;
         assert_eq!(fixture.list_dependents(first.get_log()).await, [VOLUME]);
-        assert!(matches!(session.read(0, 1).await, Err(VolumeError::Object(_))));
+        assert!(matches!(read_range(&session, 0, 1).await, Err(VolumeError::Object(_))));
         fixture.remove_object(&key).await;
         fixture.restore_object(&key, entry).await;
         fixture.runtime.sleep(CLEANUP_DURATION).await;

@@ -10,7 +10,7 @@ use snapdisk_records::ObjectError;
 use snapdisk_volume::AcquireError;
 use snapdisk_volume::volume::{SessionKind, VolumeError};
 
-use crate::fixture::{PLAIN, VOLUME, read_block, run_test, save_block, write_block};
+use crate::fixture::{PLAIN, VOLUME, read_block, read_range, run_test, save_block, write_block};
 
 #[test]
 fn live_owner_is_not_replaced() {
@@ -72,7 +72,9 @@ fn paused_owner_neither_reads_nor_commits_after_a_takeover() {
         old.process.resume();
         let results = old
             .process
-            .run_task(async move { futures::join!(old_session.read(0, 4096), old_session.flush()) })
+            .run_task(async move {
+                futures::join!(read_range(&old_session, 0, 4096), old_session.flush())
+            })
             .await;
         assert_eq!(results, Some((Err(VolumeError::Fenced), Err(VolumeError::Fenced))));
         let session = fixture.replace_server(&new).await.open_session(VOLUME, PLAIN).await;

@@ -11,7 +11,7 @@ use snapdisk_volume::CommitMode;
 use snapdisk_volume::volume::{ReleaseKind, UpdateKind, VolumeError, Write, WriteData};
 
 use crate::fixture::{
-    LATENCY, PLAIN, VOLUME, read_block, run_test, save_block, try_write, write_block,
+    LATENCY, PLAIN, VOLUME, read_block, read_range, run_test, save_block, try_write, write_block,
 };
 
 #[test]
@@ -51,7 +51,10 @@ fn query_of_data_ranges_yields_between_steps() {
         save_block(&session, 4000, 1).await;
         let mut query = std::pin::pin!(session.get_data_ranges(512, 16 << 20));
         assert!(futures::poll!(&mut query).is_pending());
-        assert_eq!(query.await.unwrap(), [512..12 << 20, 4000 << 12..4001 << 12]);
+        assert_eq!(
+            query.await.unwrap().confirm().await.unwrap(),
+            [512..12 << 20, 4000 << 12..4001 << 12]
+        );
     });
 }
 
@@ -71,7 +74,7 @@ fn bulk_write_is_uploaded_once() {
             .unwrap();
         assert!(fixture.objects.get_stored_bytes() < statistics.bulk_bytes * 3 / 2);
         let session = fixture.replace_server(&server).await.open_session(VOLUME, PLAIN).await;
-        assert_eq!(session.read(0, 4 << 20).await.unwrap(), vec![7; 4 << 20]);
+        assert_eq!(read_range(&session, 0, 4 << 20).await.unwrap(), vec![7; 4 << 20]);
     });
 }
 
@@ -91,7 +94,7 @@ fn concurrent_partial_writes_to_an_uncached_block_are_all_kept() {
         join_all(writes).await;
         let expected: Vec<u8> =
             [0, 1, 2, 3, 4, 5, 6, 255].iter().flat_map(|&value| [value; 512]).collect();
-        assert_eq!(session.read(0, 4096).await.unwrap(), expected);
+        assert_eq!(read_range(&session, 0, 4096).await.unwrap(), expected);
     });
 }
 
@@ -103,8 +106,11 @@ fn unaligned_zeros_keep_their_neighbours_and_unmap_whole_blocks() {
         let write = Write { offset: 100, data: WriteData::Zeros(2 * 4096), gateway_position: None };
         session.apply_write(write, &|| true).await.unwrap();
         let expected = [vec![1; 100], vec![0; 2 * 4096], vec![1; 4096 - 100]].concat();
-        assert_eq!(session.read(0, 3 * 4096).await.unwrap(), expected);
-        assert_eq!(session.get_data_ranges(10, 1 << 20).await.unwrap(), [10..4096, 8192..12288]);
+        assert_eq!(read_range(&session, 0, 3 * 4096).await.unwrap(), expected);
+        assert_eq!(
+            session.get_data_ranges(10, 1 << 20).await.unwrap().confirm().await.unwrap(),
+            [10..4096, 8192..12288]
+        );
     });
 }
 
@@ -167,7 +173,7 @@ fn release_keeps_unflushed_writes_and_the_token() {
         );
         write_block(&session, 3, 9).await;
         assert_eq!(volume.release(ReleaseKind::Always, keep_manifest).await, Ok(Ok(())));
-        assert_eq!(session.read(0, 1).await, Err(VolumeError::Released));
+        assert_eq!(read_range(&session, 0, 1).await, Err(VolumeError::Released));
         let session = fixture.start_server("b").await.open_session(VOLUME, PLAIN).await;
         assert_eq!(session.get_volume().get_manifest().token, token);
         assert_eq!([read_block(&session, 2).await, read_block(&session, 3).await], [8, 9]);

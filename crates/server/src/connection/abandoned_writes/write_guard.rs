@@ -14,7 +14,7 @@ use snapdisk_format::manifest::{Durability, Incarnation, Manifest};
 use snapdisk_nbd::{Command, Request};
 use snapdisk_runtime::{Instant, Runtime, Task};
 use snapdisk_volume::BufferPermit;
-use snapdisk_volume::volume::{Volume, VolumeError, Write, WriteData};
+use snapdisk_volume::volume::{Reply, Volume, VolumeError, Write, WriteData};
 use snapdisk_write_order::{
     ConnectionStatus, WriteEvidence, WriteHistory, WriteOrder, WriteRefusal,
 };
@@ -174,7 +174,7 @@ impl AcknowledgementBarrier {
         let AbandonedWriteFilter { runtime, config, .. } = &*self.filter;
         let (interval, timeout) = (config.get_tick_interval(), config.stall_limit);
         loop {
-            export.wait_for_lease().await?;
+            export.confirm_reply(Reply::Heartbeat, ()).await?;
             if !self.order.waits.lock().should_delay_acknowledgement(
                 runtime.now(),
                 interval,

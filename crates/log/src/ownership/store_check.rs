@@ -1,0 +1,113 @@
+//! The store's evidence of ownership: every takeover first changes the incarnation's log state.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use snapdisk_format::log::{LogPhase, SEAL_LENGTH};
+use snapdisk_format::{EntryNumber, LogId};
+use snapdisk_records::ObjectError;
+use snapdisk_runtime::Runtime;
+use snapdisk_store::Store;
+
+use super::rounds::{ConfirmationRounds, RoundNumber};
+use crate::lease::{Fenced, Lease};
+use crate::recovery::list_entries;
+use crate::state::{is_reverted, read_log_state};
+
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// The least time between the starts of two overlapping reads of the log state.
+const READ_INTERVAL: Duration = Duration::from_millis(20);
+const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_CONCURRENT_READ_COUNT: usize = 4;
+
+/// Shared by both logs of an incarnation.
+pub(crate) struct StoreCheck {
+    pub(super) runtime: Runtime,
+    store: Store,
+    /// The log whose renewals extend `lease`.
+    incarnation: LogId,
+    pub(super) lease: Lease,
+    /// Reads and renewals of the log state.
+    pub rounds: ConfirmationRounds,
+    /// The version of the log state that the last successful renewal stored.
+    pub renewed_version: AtomicU64,
+}
+
+impl StoreCheck {
+    pub fn new(runtime: Runtime, store: Store, incarnation: LogId, lease: Lease) -> Self {
+        let (rounds, renewed_version) = Default::default();
+        Self { runtime, store, incarnation, lease, rounds, renewed_version }
+    }
+
+    /// Reads the log state for the requested rounds. If a read fails or exceeds `read_timeout`, the
+    /// next renewal confirms its round.
+    pub async fn run_rounds(self: Arc<Self>, read_timeout: Duration) {
+        let _poll = self.runtime.spawn(self.clone().poll_state_without_lease());
+        let (this, runtime, rounds) = (&*self, &self.runtime, &self.rounds);
+        let started_rounds = stream::unfold(RoundNumber::default(), |previous| async move {
+            runtime.timeout(READ_INTERVAL, rounds.wait_until_confirmed(previous)).await.ok();
+            rounds.wait_for_request(previous).await;
+            let round = rounds.start_round();
+            Some((round, round))
+        });
+        let run_round = |round| async move {
+            runtime.mark_coverage("confirmation_read_sent");
+            // The store's own timeouts would keep all reads pending long after an outage.
+            match runtime.timeout(read_timeout, this.fence_if_taken_over()).await {
+                Ok(Ok(())) => rounds.confirm_round(round),
+                failure => tracing::debug!(?failure, "cannot read the state of this server's log"),
+            }
+        };
+        started_rounds.for_each_concurrent(MAX_CONCURRENT_READ_COUNT, run_round).await;
+    }
+
+    /// If only its PUTs hang, nothing else tells a server without a lease of its takeover.
+    async fn poll_state_without_lease(self: Arc<Self>) {
+        let mut had_lease = true;
+        loop {
+            self.runtime.sleep(LEASE_CHECK_INTERVAL).await;
+            let has_lease = self.lease.is_held();
+            if !had_lease && !has_lease {
+                drop(self.runtime.timeout(LEASE_CHECK_INTERVAL, self.fence_if_taken_over()).await);
+            }
+            had_lease = has_lease;
+        }
+    }
+
+    /// Repeats [`Self::fence_if_taken_over`] until a read succeeds or the lease is fenced.
+    pub(super) async fn confirm_no_takeover(&self) -> Result<(), Fenced> {
+        let check = async {
+            while let Err(error) = self.fence_if_taken_over().await {
+                tracing::warn!(%error, "cannot read the state of this server's log");
+                self.runtime.sleep(RETRY_DELAY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.lease.wait_until_fenced() => {}
+            () = check => {}
+        }
+        if self.lease.is_fenced() { Err(Fenced) } else { Ok(()) }
+    }
+
+    pub async fn fence_if_taken_over(&self) -> Result<(), ObjectError> {
+        let version = self.renewed_version.load(Ordering::Acquire);
+        let is_taken_over = match read_log_state(&self.store, self.incarnation).await {
+            Ok(state) if !is_reverted(&state, version) => state.phase != LogPhase::Open,
+            Err(error) if !error.is_damage() => return Err(error),
+            // No log is closed before it has a seal.
+            _ => {
+                let sizes = list_entries(&self.store, self.incarnation, EntryNumber(0)).await?;
+                sizes.values().any(|&size_bytes| size_bytes == SEAL_LENGTH)
+            }
+        };
+        if is_taken_over {
+            tracing::warn!(log = %self.incarnation, "another server is taking this server over");
+            self.runtime.mark_coverage("fenced_by_confirmation");
+            self.lease.fence();
+        }
+        Ok(())
+    }
+}
