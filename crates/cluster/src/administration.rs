@@ -17,19 +17,19 @@ use snapdisk_format::manifest::Incarnation;
 use snapdisk_records::bind_request_targets;
 use snapdisk_volume::volume::{DetachKind, Displacement, Volume, VolumeError};
 
-use crate::drain::Drain;
 use crate::error::OwnerError;
-use crate::failure_detector::FailureDetector;
+use crate::failure_detection::FailureDetector;
 use crate::membership::Membership;
-use crate::moves::MoveVolume;
 use crate::node::Node;
 use crate::peers::Peers;
+use crate::placement::drain::Drain;
+use crate::placement::moves::MoveVolume;
 use crate::placement::{Placement, VolumeLocation};
 use crate::probes::GetStatus;
+use crate::replication::waiting_logs::{declare_lost_server, list_waiting_logs};
 use crate::request::VolumeRequest;
 use crate::routing::{IfOwnerless, VolumeRouter};
-use crate::upgrade::FormatUpgrader;
-use crate::waiting_logs::{declare_lost_server, list_waiting_logs};
+use crate::settings::upgrade::FormatUpgrader;
 
 const MAX_CONCURRENT_QUERIES: usize = 64;
 

@@ -28,7 +28,7 @@ use snapdisk_store::{ETag, Store, read_store_id};
 
 use crate::config::ClusterConfig;
 use crate::error::JoinError;
-use crate::member_names::is_lease_renewed;
+use crate::membership::member_names::is_lease_renewed;
 use crate::membership::{MEMBER_PREFIX, Membership, parse_member_key};
 use crate::node::Node;
 

@@ -1,44 +1,29 @@
 //! Membership, failure detection, placement, routing and moves. Each is a type with its own state,
 //! which holds only the parts that it uses; [`Cluster`] connects them.
+//!
+//! The directories depend on each other in one direction: `placement` uses `failure_detection` and
+//! `replication`, and those and `settings` use `membership`.
 
 mod absent_connections;
 mod administration;
-mod balancing;
 mod bucket_copy;
 mod cluster;
 mod config;
 mod connections;
-mod drain;
 mod error;
 pub mod events;
-mod eviction;
-mod exit_detection;
-mod failure_detector;
-mod format_conversion;
-mod identity;
-mod load_sampling;
-mod log_placement;
-mod member_names;
+mod failure_detection;
 mod membership;
 mod monitor;
-mod moves;
 mod node;
 mod peers;
 mod placement;
 mod probes;
-mod record;
-mod recovery;
-mod replica_sets;
-mod replicated_logs;
+mod replication;
 mod request;
 mod routing;
 mod settings;
-mod store_path;
-mod successors;
-mod unknown_sets;
-mod upgrade;
 mod volume_tasks;
-mod waiting_logs;
 
 pub use absent_connections::{FindOpenConnections, query_absent_connections};
 pub use administration::{Administration, DetachVolume};
@@ -46,20 +31,20 @@ pub use bucket_copy::BucketCopy;
 pub use cluster::{Cluster, ClusterParts};
 pub use config::{ClusterConfig, NodeConfig};
 pub use connections::{ConnectionId, HistorySummary, LocalConnections};
-pub use drain::Drain;
 pub use error::{JoinError, OwnerError};
-pub use eviction::{Evictor, VoteOnEviction};
-pub use exit_detection::VoteOnExit;
-pub use failure_detector::{FailureDetector, OwnerLoss};
-pub use identity::{Identity, IdentityError};
+pub use failure_detection::eviction::{Evictor, VoteOnEviction};
+pub use failure_detection::exit_detection::VoteOnExit;
+pub use failure_detection::{FailureDetector, OwnerLoss};
+pub use membership::identity::{Identity, IdentityError};
 pub use membership::{Membership, iterate_ring};
-pub use moves::{ImportHistory, MoveVolume, Mover, WarmVolume};
 pub use node::{Node, NodeEnvironment, Phase};
 pub use peers::Peers;
+pub use placement::drain::Drain;
+pub use placement::moves::{ImportHistory, MoveVolume, Mover, WarmVolume};
+pub use placement::store_path::ProbeStore;
 pub use placement::{AcquireVolume, Placement, Placer, VolumeLocation};
 pub use probes::{ConfirmOwnership, GetStatus, Ping, ReportClosedLog};
 pub use request::{RequestHandlers, ServerRequest, VolumeRequest};
 pub use routing::{IfOwnerless, Routed, VolumeRouter};
 pub use settings::SettingsManager;
-pub use store_path::ProbeStore;
 pub use volume_tasks::VolumeTasks;

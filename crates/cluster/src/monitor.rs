@@ -10,11 +10,11 @@ use snapdisk_records::ObjectError;
 use snapdisk_runtime::{Instant, Task, Watch};
 use tokio::sync::Semaphore;
 
-use crate::eviction::Evictor;
-use crate::failure_detector::FailureDetector;
+use crate::failure_detection::FailureDetector;
+use crate::failure_detection::eviction::Evictor;
 use crate::membership::{MONITOR_COUNT, Membership, add_member, iterate_ring};
 use crate::node::Node;
-use crate::recovery::Recovery;
+use crate::placement::recovery::Recovery;
 
 /// Bounds the logs that one server polls when many members are unreachable.
 const MAX_POLLED_COUNT: usize = 16;

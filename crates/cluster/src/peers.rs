@@ -14,7 +14,7 @@ use snapdisk_protocol::{
 use tokio::io::AsyncReadExt;
 
 use crate::error::OwnerError;
-use crate::identity::Identity;
+use crate::membership::identity::Identity;
 use crate::node::Node;
 use crate::probes::Ping;
 use crate::request::{RequestHandlers, ServerRequest, VolumeRequest};

@@ -13,11 +13,11 @@ use snapdisk_runtime::{Backoff, Instant};
 use snapdisk_volume::volume::Volume;
 
 use crate::error::OwnerError;
-use crate::failure_detector::{ClosedLog, FailureDetector, LogWatch, OwnerLoss};
+use crate::failure_detection::{ClosedLog, FailureDetector, LogWatch, OwnerLoss};
 use crate::membership::Membership;
-use crate::moves::{Mover, has_concurrent_writers};
 use crate::node::Node;
 use crate::peers::Peers;
+use crate::placement::moves::{Mover, has_concurrent_writers};
 use crate::placement::{Placement, Placer, VolumeLocation};
 use crate::probes::ConfirmOwnership;
 use crate::request::VolumeRequest;

@@ -18,9 +18,9 @@ use snapdisk_records::ObjectError;
 use snapdisk_runtime::{Backoff, Instant};
 
 use crate::membership::Membership;
+use crate::membership::replicated_logs::read_replicated_state;
 use crate::node::Node;
 use crate::peers::Peers;
-use crate::replicated_logs::read_replicated_state;
 use crate::request::ServerRequest;
 
 /// The size of the sample of members that votes on an eviction.

@@ -4,6 +4,9 @@
 //! The engine's takeover is safe whenever it runs. This module decides when it is also justified:
 //! a missing renewal says nothing about its server while the store fails for everyone.
 
+pub(crate) mod eviction;
+pub(crate) mod exit_detection;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,13 +28,13 @@ use snapdisk_records::{ObjectError, Versioned};
 use snapdisk_runtime::{Instant, Task, Watch};
 use snapdisk_store::{ETag, PutOutcome};
 
-use crate::exit_detection::{ExitDetector, ExitEvidence};
-use crate::identity::Identity;
+use crate::failure_detection::exit_detection::{ExitDetector, ExitEvidence};
+use crate::membership::identity::Identity;
+use crate::membership::replicated_logs::read_replicated_state;
 use crate::membership::{Membership, iterate_ring};
 use crate::node::Node;
 use crate::peers::Peers;
 use crate::probes::GetStatus;
-use crate::replicated_logs::read_replicated_state;
 use crate::request::ServerRequest;
 
 /// The members that a server confirms in advance, so that it has addresses to report to gateways.

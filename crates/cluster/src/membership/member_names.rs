@@ -14,8 +14,8 @@ use snapdisk_store::Store;
 
 use crate::NodeConfig;
 use crate::error::JoinError;
+use crate::membership::replicated_logs::read_replicated_state;
 use crate::membership::{MEMBER_PREFIX, parse_member_key};
-use crate::replicated_logs::read_replicated_state;
 
 /// The longest that the store's failure for an earlier process's log delays a start, in each step.
 const EARLIER_LOG_TIMEOUT: Duration = Duration::from_secs(10);

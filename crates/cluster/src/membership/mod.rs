@@ -6,6 +6,11 @@
 //!
 //! The object has one byte for each format version after the first that the member supports.
 
+pub(crate) mod identity;
+pub(crate) mod log_placement;
+pub(crate) mod member_names;
+pub(crate) mod replicated_logs;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -19,8 +24,8 @@ use snapdisk_log::takeover::{CloseError, reclaim_log};
 use snapdisk_records::{ObjectError, read_record};
 use snapdisk_store::Store;
 
+use crate::membership::replicated_logs::{ReplicatedLogCloser, has_had_replica_set};
 use crate::node::Node;
-use crate::replicated_logs::{ReplicatedLogCloser, has_had_replica_set};
 
 pub(crate) const MEMBER_PREFIX: &str = "cluster/members/";
 

@@ -9,9 +9,9 @@ use snapdisk_format::manifest::{Durability, Incarnation};
 use snapdisk_volume::volume::{ReleaseKind, Volume, VolumeError};
 
 use crate::error::OwnerError;
-use crate::load_sampling::{LoadSampler, Targets};
-use crate::moves::{Mover, release_volume};
 use crate::node::Node;
+use crate::placement::load_sampling::{LoadSampler, Targets};
+use crate::placement::moves::{Mover, release_volume};
 use crate::volume_tasks::VolumeTasks;
 
 const MAX_CONCURRENT_RELEASES: usize = 16;

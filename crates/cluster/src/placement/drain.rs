@@ -17,11 +17,11 @@ use snapdisk_volume::Engine;
 use snapdisk_volume::volume::{ReleaseKind, Volume, VolumeError};
 
 use crate::error::OwnerError;
-use crate::load_sampling::{LoadSampler, Targets};
 use crate::membership::Membership;
-use crate::moves::{Mover, release_volume};
 use crate::node::{Node, Phase};
-use crate::replica_sets::ReplicaSets;
+use crate::placement::load_sampling::{LoadSampler, Targets};
+use crate::placement::moves::{Mover, release_volume};
+use crate::replication::replica_sets::ReplicaSets;
 use crate::request::ServerRequest;
 
 /// For each batch, and for each shard including the slow moves of earlier batches.

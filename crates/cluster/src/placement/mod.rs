@@ -1,5 +1,13 @@
 //! Chooses the owner of a volume, and has it acquire the volume.
 
+pub(crate) mod balancing;
+pub(crate) mod drain;
+pub(crate) mod load_sampling;
+pub(crate) mod moves;
+pub(crate) mod recovery;
+pub(crate) mod store_path;
+pub(crate) mod successors;
+
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -14,15 +22,15 @@ use snapdisk_volume::volume::Volume;
 
 use crate::connections::HistorySummary;
 use crate::error::OwnerError;
-use crate::failure_detector::{ClosedLog, FailureDetector};
-use crate::load_sampling::{LoadSampler, Target, Targets};
+use crate::failure_detection::{ClosedLog, FailureDetector};
 use crate::membership::Membership;
 use crate::node::{Node, Phase};
 use crate::peers::Peers;
+use crate::placement::load_sampling::{LoadSampler, Target, Targets};
+use crate::placement::successors::find_successors;
 use crate::probes::GetStatus;
+use crate::replication::unknown_sets::require_fenced_owner;
 use crate::request::ServerRequest;
-use crate::successors::find_successors;
-use crate::unknown_sets::require_fenced_owner;
 
 /// A manifest with more snapshots may not fit into a call, so its recipient reads it itself.
 const MAX_SENT_SNAPSHOT_COUNT: usize = 1000;

@@ -21,12 +21,12 @@ use snapdisk_volume::volume::{ReleaseKind, Volume, VolumeError};
 
 use crate::connections::HistorySummary;
 use crate::error::OwnerError;
-use crate::failure_detector::FailureDetector;
-use crate::load_sampling::{LoadSampler, Targets};
+use crate::failure_detection::FailureDetector;
 use crate::membership::Membership;
 use crate::node::{Node, Phase};
 use crate::peers::Peers;
 use crate::placement::AcquireVolume;
+use crate::placement::load_sampling::{LoadSampler, Targets};
 use crate::probes::ConfirmOwnership;
 use crate::request::{ServerRequest, VolumeRequest};
 

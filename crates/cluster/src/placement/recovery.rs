@@ -11,14 +11,14 @@ use snapdisk_log::takeover::find_dependents;
 use snapdisk_records::read_manifest;
 use snapdisk_runtime::Backoff;
 
-use crate::failure_detector::{ClosedLog, FailureDetector};
-use crate::load_sampling::LoadSampler;
+use crate::failure_detection::{ClosedLog, FailureDetector};
 use crate::membership::Membership;
 use crate::node::Node;
 use crate::peers::Peers;
 use crate::placement::AcquireVolume;
+use crate::placement::load_sampling::LoadSampler;
+use crate::placement::successors::{Successors, find_successors};
 use crate::probes::ReportClosedLog;
-use crate::successors::{Successors, find_successors};
 
 const MAX_CONCURRENT_RECOVERIES: usize = 64;
 const MAX_CLOSE_BACKOFF: Duration = Duration::from_secs(2);

@@ -13,9 +13,9 @@ use snapdisk_api::ApiError;
 use snapdisk_format::manifest::Durability;
 use snapdisk_store::RequestError;
 
-use crate::load_sampling::{LoadSampler, Targets};
 use crate::node::Node;
 use crate::peers::Peers;
+use crate::placement::load_sampling::{LoadSampler, Targets};
 use crate::request::ServerRequest;
 
 /// An outage of the shard can end between this server's probe and its peer's.

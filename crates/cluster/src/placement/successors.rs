@@ -8,10 +8,10 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use snapdisk_format::manifest::{Durability, Incarnation, Manifest};
 
-use crate::failure_detector::ClosedLog;
-use crate::load_sampling::{LoadSampler, Target, Targets};
+use crate::failure_detection::ClosedLog;
 use crate::membership::{Membership, iterate_ring};
 use crate::node::Node;
+use crate::placement::load_sampling::{LoadSampler, Target, Targets};
 
 const MAX_SUCCESSOR_COUNT: usize = 10;
 /// Further members, each of which takes the share of one successor that has failed too.

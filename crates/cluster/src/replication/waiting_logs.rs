@@ -14,10 +14,10 @@ use snapdisk_log::takeover::{CopyCondition, ReplicaSealer, declare_server_lost};
 use snapdisk_records::{ObjectError, Versioned, bind_request_targets};
 use snapdisk_store::Store;
 
+use crate::membership::replicated_logs::read_replicated_state;
 use crate::node::Node;
 use crate::peers::Peers;
 use crate::probes::GetStatus;
-use crate::replicated_logs::read_replicated_state;
 
 const MAX_CONCURRENT_READS: usize = 64;
 /// A running server gets this long to show that it lacks a replica.

@@ -14,9 +14,9 @@ use snapdisk_store::{Store, raise_layout_version};
 
 use crate::config::ClusterConfig;
 use crate::error::JoinError;
-use crate::member_names::is_lease_renewed;
+use crate::membership::member_names::is_lease_renewed;
 use crate::membership::{MEMBER_PREFIX, Member};
-use crate::record::ClusterRecordCache;
+use crate::settings::record::ClusterRecordCache;
 
 /// Does nothing if [`MIN_ACTIVE_FORMAT_VERSION`] is active. Each step is idempotent, so servers may
 /// run the conversion concurrently, or repeat it after a crash.

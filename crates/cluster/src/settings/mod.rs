@@ -3,6 +3,10 @@
 //! The first server's configuration supplies them. Until a request changes them, a starting server
 //! may lengthen a retention or a timeout, but never shorten one, so no configuration loses data.
 
+pub(crate) mod format_conversion;
+pub(crate) mod record;
+pub(crate) mod upgrade;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,7 +26,7 @@ use snapdisk_volume::EngineConfig;
 
 use crate::error::JoinError;
 use crate::node::Node;
-use crate::record::ClusterRecordCache;
+use crate::settings::record::ClusterRecordCache;
 
 /// An older copy of the record expires no snapshot, since the retention may have grown.
 const MAX_RECORD_AGE: Duration = Duration::from_secs(30);

@@ -22,8 +22,8 @@ use snapdisk_store::{StartupFailure, raise_layout_version};
 use crate::membership::{Member, Membership};
 use crate::node::Node;
 use crate::peers::Peers;
-use crate::record::ClusterRecordCache;
 use crate::settings::SettingsManager;
+use crate::settings::record::ClusterRecordCache;
 
 const MAX_CONCURRENT_REWRITE_COUNT: usize = 32;
 const MAX_REWRITE_BACKOFF: Duration = Duration::from_secs(3600);
