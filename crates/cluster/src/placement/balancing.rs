@@ -12,15 +12,13 @@ use crate::error::OwnerError;
 use crate::node::Node;
 use crate::placement::load_sampling::{LoadSampler, Targets};
 use crate::placement::moves::{Mover, release_volume};
+use crate::placement::scoring::{MIN_SURPLUS_COUNT, has_surplus};
 use crate::volume_tasks::VolumeTasks;
 
 const MAX_CONCURRENT_RELEASES: usize = 16;
 /// A release whose checkpoint fails leaves its segments as garbage.
 const MIN_RELEASE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const RELEASE_SLOT_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// A smaller difference in volume count is not worth a stall and a forwarding hop.
-const MIN_SURPLUS_COUNT: u64 = 4;
 
 /// Reduces this server's load.
 pub(crate) struct Balancer {
@@ -98,7 +96,7 @@ impl Balancer {
             }
             let mut targets =
                 self.sampler.sample_move_targets(class, Targets::SINGLE_SAMPLE_COUNT).await;
-            match targets.get_least_loaded(class) {
+            match targets.select_best_target(class) {
                 Some(target) if target.supports_class(class) => {
                     self.move_volume(&volume, &target.server).await
                 }
@@ -120,8 +118,8 @@ impl Balancer {
         }
         let mut targets =
             self.sampler.sample_move_targets(Durability::Store, Targets::SINGLE_SAMPLE_COUNT).await;
-        let Some(target) = targets.get_least_loaded(Durability::Store) else { return };
-        if own_count < target.volume_count + MIN_SURPLUS_COUNT.max(own_count / 5) {
+        let Some(target) = targets.select_best_target(Durability::Store) else { return };
+        if !has_surplus(own_count, target) {
             return;
         }
         // A gateway follows its volume, while a plain connection would have to be forwarded.

@@ -11,20 +11,8 @@ use snapdisk_format::manifest::{Durability, Incarnation};
 use crate::membership::Membership;
 use crate::node::{Node, Phase, has_replica_disk};
 use crate::peers::Peers;
+use crate::placement::scoring::{Target, score_target};
 use crate::probes::GetStatus;
-
-pub(crate) struct Target {
-    pub server: Incarnation,
-    pub volume_count: u64,
-    /// Any such server can form a replica set if another can, since all need the same three domains.
-    has_replica_disk: bool,
-}
-
-impl Target {
-    pub fn supports_class(&self, class: Durability) -> bool {
-        class == Durability::Store || self.has_replica_disk
-    }
-}
 
 /// Servers that take volumes.
 pub(crate) struct Targets {
@@ -43,16 +31,14 @@ impl Targets {
         self.loads.iter().any(|target| target.supports_class(class))
     }
 
-    /// Prefers the servers that support `class`.
-    pub fn get_least_loaded(&mut self, class: Durability) -> Option<&mut Target> {
-        self.loads
-            .iter_mut()
-            .min_by_key(|target| (!target.supports_class(class), target.volume_count))
+    /// Returns the first target with the lowest score.
+    pub fn select_best_target(&mut self, class: Durability) -> Option<&mut Target> {
+        self.loads.iter_mut().min_by_key(|target| score_target(target, class))
     }
 
-    /// Returns the least loaded server, and counts one more volume for it.
+    /// Returns the server with the lowest score, and counts one more volume for it.
     pub fn assign_volume(&mut self, class: Durability) -> Option<Incarnation> {
-        let target = self.get_least_loaded(class)?;
+        let target = self.select_best_target(class)?;
         target.volume_count += 1;
         Some(target.server.clone())
     }

@@ -5,8 +5,9 @@ pub(crate) mod drain;
 pub(crate) mod load_sampling;
 pub(crate) mod moves;
 pub(crate) mod recovery;
+mod scoring;
 pub(crate) mod store_path;
-pub(crate) mod successors;
+mod successors;
 
 use std::sync::Arc;
 
@@ -26,7 +27,8 @@ use crate::failure_detection::{ClosedLog, FailureDetector};
 use crate::membership::Membership;
 use crate::node::{Node, Phase};
 use crate::peers::Peers;
-use crate::placement::load_sampling::{LoadSampler, Target, Targets};
+use crate::placement::load_sampling::{LoadSampler, Targets};
+use crate::placement::scoring::Target;
 use crate::placement::successors::find_successors;
 use crate::probes::GetStatus;
 use crate::replication::unknown_sets::require_fenced_owner;
@@ -150,7 +152,7 @@ impl Placer {
                     .sampler
                     .sample_targets(class, Targets::SINGLE_SAMPLE_COUNT, None)
                     .await
-                    .get_least_loaded(class)
+                    .select_best_target(class)
                     .and_then(|target| accept_target(target)),
             };
             if target.is_none() && self.is_drained_after_outage() {

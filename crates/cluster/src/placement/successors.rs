@@ -1,8 +1,7 @@
 //! Chooses the new owners of a closed log's volumes.
 //!
-//! Each new owner reads all of the log's indexes from one shard, so their number is bounded. The
-//! choice depends only on the member list and the log's state, so that the log's monitors and the
-//! servers that its clients ask do not compete for a volume. Rebalancing evens out the load later.
+//! The choice depends only on the member list and the log's state, so that the log's monitors and
+//! the servers that its clients ask do not compete for a volume. Rebalancing evens out the load later.
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -11,9 +10,9 @@ use snapdisk_format::manifest::{Durability, Incarnation, Manifest};
 use crate::failure_detection::ClosedLog;
 use crate::membership::{Membership, iterate_ring};
 use crate::node::Node;
-use crate::placement::load_sampling::{LoadSampler, Target, Targets};
+use crate::placement::load_sampling::{LoadSampler, Targets};
+use crate::placement::scoring::{MAX_SUCCESSOR_COUNT, SuccessorSet, Target};
 
-const MAX_SUCCESSOR_COUNT: usize = 10;
 /// Further members, each of which takes the share of one successor that has failed too.
 const SPARE_COUNT: usize = 3;
 /// If no member of a group of successors and spares takes volumes, the next group in the ring does.
@@ -21,27 +20,17 @@ const MAX_GROUP_COUNT: usize = 4;
 
 pub(crate) struct Successors<'a> {
     log: &'a ClosedLog,
-    /// The members that follow the log in the ring, with spares for unavailable ones.
-    candidates: Vec<Incarnation>,
-    /// The servers that take volumes, in ascending order of log.
-    available: Vec<Target>,
+    set: SuccessorSet,
     /// This server reaches less than a third of the candidates.
     pub is_isolated: bool,
 }
 
 impl Successors<'_> {
     pub fn assign_volume(&self, manifest: &Manifest) -> Option<&Target> {
-        let (id, durability) = (manifest.id, manifest.settings.durability);
-        let mut eligible: Vec<_> = self.available.iter().collect();
-        if eligible.iter().any(|target| target.supports_class(durability)) {
-            eligible.retain(|target| target.supports_class(durability));
-        }
+        let id = manifest.id;
         let listed_index = self.log.state.volumes.iter().position(|listed| *listed == id);
         let index = listed_index.unwrap_or(id.0 as usize);
-        let preferred = self.candidates.get(index.checked_rem(self.candidates.len()).unwrap_or(0));
-        (eligible.iter().find(|target| Some(&target.server) == preferred))
-            .or_else(|| eligible.get(index.checked_rem(eligible.len())?))
-            .copied()
+        self.set.select_successor(index, manifest.settings.durability)
     }
 }
 
@@ -53,7 +42,7 @@ pub(crate) async fn find_successors<'a>(
 ) -> Successors<'a> {
     let members = membership.get_members();
     let ring: Vec<_> = iterate_ring(&members, log.id).collect();
-    let (mut candidates, mut targets) = find_available_group(node, sampler, &ring).await;
+    let (candidates, mut targets) = find_available_group(node, sampler, &ring).await;
     let class = match log.state.replica_set_copy {
         Some(_) if candidates.len() + 1 < members.len() => Durability::Replicated,
         _ => Durability::Store,
@@ -61,15 +50,8 @@ pub(crate) async fn find_successors<'a>(
     if !targets.supports_class(class) {
         targets = sampler.sample_targets(class, Targets::BATCH_SAMPLE_COUNT, Some(log.id)).await;
     }
-    let mut available = targets.loads;
-    available.sort_by_key(|target| target.server.log);
-    let is_available =
-        |member: &Incarnation| available.iter().any(|target| target.server == *member);
-    let spares = candidates.split_off(MAX_SUCCESSOR_COUNT.min(candidates.len()));
-    let spares = spares.into_iter().filter(is_available);
-    let unavailable = candidates.iter_mut().filter(|member| !is_available(member));
-    unavailable.zip(spares).for_each(|(candidate, spare)| *candidate = spare);
-    Successors { log, candidates, available, is_isolated: targets.is_isolated }
+    let set = SuccessorSet::new(candidates, targets.loads);
+    Successors { log, set, is_isolated: targets.is_isolated }
 }
 
 /// Returns the first group of `ring` that reports a target, or else its first group. A group is
