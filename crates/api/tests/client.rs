@@ -76,7 +76,7 @@ async fn job_without_a_report_starts_again() {
     assert_eq!((error.code, progress_sum.get()), (ErrorCode::DataLoss, 2));
 }
 
-/// Release 0.1.0 refuses a request with an unknown field, even if its value is null.
+/// A server refuses a request with an unknown field, even if its value is null.
 #[test]
 fn requests_without_a_class_have_the_released_encoding() {
     let create = snapdisk_api::CreateVolumeRequest {

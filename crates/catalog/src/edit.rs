@@ -73,7 +73,6 @@ pub enum UserEdit {
         size_bytes: u64,
     },
     SetSchedule(Option<Schedule>),
-    /// Needs format version 2.
     Configure(VolumeSettings),
     Restore {
         snapshot: String,

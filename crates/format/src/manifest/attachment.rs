@@ -31,7 +31,6 @@ pub struct Attachment {
     /// A takeover may have lost acknowledged writes that the gateway has yet to resend.
     pub is_replay_pending: bool,
     /// The owner serves only the gateway under its lease, so a takeover need not wait for that lease.
-    /// Needs format version 2.
     #[serde(default)]
     pub is_exclusive: bool,
     /// An earlier owner may serve the gateway for this long after this manifest was stored.

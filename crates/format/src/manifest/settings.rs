@@ -22,7 +22,7 @@ pub struct InheritedSettings {
     pub is_single_writer: bool,
 }
 
-/// Where a write must be before its flush is acknowledged. `Replicated` needs format version 2.
+/// Where a write must be before its flush is acknowledged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Durability {
     /// In the object store.
@@ -32,7 +32,7 @@ pub enum Durability {
     Replicated,
 }
 
-/// A volume's rate limits. Any limit needs format version 2.
+/// A volume's rate limits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IoLimits {
     pub max_iops: Option<NonZeroU64>,

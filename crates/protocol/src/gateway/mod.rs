@@ -37,7 +37,7 @@ pub enum Call {
     /// Only for the server that `Locate` returned. Ends the attachment's earlier link, and returns
     /// [`Opened`].
     Open(Export),
-    /// Returns `padding`, to show that large packets pass both ways. Earlier releases reject it.
+    /// Returns `padding`, to show that large packets pass both ways.
     Echo { export: Export, padding: String },
     /// Returns `()`. Only for a cluster that reports [`Resolved::sector_size`].
     RecordSectorSize { volume: VolumeId, attachment: AttachmentId, record: SectorSizeRecord },

@@ -66,8 +66,7 @@ pub(crate) struct JobReport {
     affected_volumes: AffectedVolumes,
     check: CheckReport,
     logs: BTreeSet<LogId>,
-    /// The volumes of `logs`. A server of an earlier release sends none.
-    #[serde(default)]
+    /// The volumes of `logs`.
     log_volumes: BTreeSet<(LogId, VolumeId)>,
     schedule: ScheduleReport,
     /// The name and last loss of each volume that got a snapshot soon after that loss.

@@ -316,14 +316,7 @@ async fn read_snapshot<T>(
     };
     let bare_name = format!("{}@{snapshot}", source.volume);
     let copy = async {
-        // The volume's owner may be older than the server that has named the export.
-        let uri = if info.uri.is_empty() {
-            // A server of 0.1.0 sends no `uri`.
-            let volume_uri = api.get_volume(&source.volume).await?.uri.parse()?;
-            NbdUri { export_name: bare_name.clone(), ..volume_uri }
-        } else {
-            info.uri.parse()?
-        };
+        let uri: NbdUri = info.uri.parse()?;
         let client = monitor_server(&uri, connect(&uri, options)).await?;
         monitor_server(&uri, read(client)).await
     };
