@@ -38,7 +38,7 @@ pub use name_repair::{find_missing_index_key, restore_index_entry};
 pub use request_ids::{check_not_refused, is_request_applied, record_request};
 pub use routing::{Router, edit_named_volume, edit_ownerless_volume};
 pub use settings::{NewVolume, VolumeSettings};
-pub use snapdisk_records::{list_complete_index, list_index};
+pub use snapdisk_records::list_complete_index;
 pub use unrecoverable::{
     create_no_recovery_error, detach_unrecoverable_volume, discard_unreadable_writes,
     edit_unrecoverable_volume, end_sessions,

@@ -31,16 +31,12 @@ pub async fn list_index_page(
     request: &PageRequest,
 ) -> Result<Page<IndexEntry>, CatalogError> {
     let limit = request.get_limit()?;
+    let store = &store.limit_retries();
     let cursor = &request.cursor.as_deref().map(normalize_cursor).transpose()?;
     let shards = (0..SHARD_COUNT).map(|shard| async move {
         let prefix = get_index_prefix(shard);
         let start_after = cursor.as_ref().map(|cursor| format!("{prefix}{cursor}"));
-        loop {
-            let page = store.list_page(&prefix, start_after.as_deref()).await?;
-            if !page.is_truncated || !page.objects.is_empty() {
-                return Ok(page);
-            }
-        }
+        store.list_page(&prefix, start_after.as_deref()).await
     });
     let mut entries = Vec::new();
     // The merge is complete only up to the earliest end of a truncated page.

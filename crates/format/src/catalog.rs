@@ -44,11 +44,6 @@ pub fn get_index_prefix(shard: u64) -> String {
     format!("index/{shard:x}/")
 }
 
-/// Returns the key of an empty object that sorts after all entries of a shard of the index.
-pub fn get_index_end_key(shard: u64) -> String {
-    get_index_prefix(shard) + "~end"
-}
-
 pub fn get_volume_prefix(volume: VolumeId) -> String {
     format!("{VOLUMES_PREFIX}{volume}/")
 }

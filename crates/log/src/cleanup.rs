@@ -9,7 +9,7 @@ use snapdisk_format::{EntryNumber, LogId, keys};
 use snapdisk_records::ObjectError;
 use snapdisk_store::Store;
 
-use crate::recovery::{collect_entry_sizes, get_previous_entry_key, list_pages};
+use crate::recovery::{get_previous_entry_key, list_pages, parse_entry_sizes};
 
 /// A cleanup lists this many deleted entries again, to find late duplicates of their PUTs.
 const CLEANUP_OVERLAP_ENTRY_COUNT: u64 = 1000;
@@ -58,6 +58,6 @@ async fn list_copies(
     let [start_after, last_key] = [numbers.start, numbers.end]
         .map(|number| get_previous_entry_key(log, number).map(|key| keys::get_copy_key(&key)));
     let prefix = keys::get_copy_key(&keys::get_log_entry_prefix(log));
-    let objects = store.list_range(&prefix, start_after.as_deref(), last_key.as_deref()).await?;
-    Ok(collect_entry_sizes(&objects, numbers))
+    let objects = store.list_unverified(&prefix, start_after.as_deref(), last_key.as_deref()).await?;
+    Ok(parse_entry_sizes(objects.iterate_found_objects(), numbers))
 }

@@ -16,7 +16,7 @@ use snapdisk_format::{
 };
 use snapdisk_records::ObjectError;
 use snapdisk_runtime::{Instant, Runtime};
-use snapdisk_store::{ListedObject, Store};
+use snapdisk_store::{CompleteListing, ListedObject, Store};
 
 use crate::entry_copy::restore_entry;
 use crate::state::{create_rebuilt_state_error, read_log_state};
@@ -262,11 +262,7 @@ async fn read_remaining_records(
 pub(crate) async fn restore_damaged_entries(store: &Store, log: LogId) -> Result<(), ObjectError> {
     let entry_sizes = &list_entries(store, log, EntryNumber(0)).await?;
     let prefix = keys::get_copy_key(&keys::get_log_entry_prefix(log));
-    // Any copy may have been trimmed, so a seal beyond all entries verifies the listing.
-    let known_number = EntryNumber(EntryNumber::MIN_TAIL.0 - 1);
-    let known_key = keys::get_copy_key(&keys::get_log_entry_key(log, known_number));
-    store.create_immutable(&known_key, encode_seal(&known_key)).await?;
-    let copies = store.list_with_known_key(&prefix, &known_key).await?;
+    let copies = store.list_all(&prefix, None).await?;
     let restore = |(number, copy_size): (EntryNumber, u64)| async move {
         let is_damaged = match entry_sizes.get(&number) {
             Some(&SEAL_LENGTH) => false,
@@ -427,9 +423,17 @@ pub(crate) fn get_previous_entry_key(log: LogId, number: EntryNumber) -> Option<
     Some(keys::get_log_entry_key(log, EntryNumber(number.0.checked_sub(1)?)))
 }
 
+/// An entry within `numbers` that the result lacks does not exist.
+fn collect_entry_sizes(
+    listing: &CompleteListing,
+    numbers: Range<EntryNumber>,
+) -> BTreeMap<EntryNumber, u64> {
+    parse_entry_sizes(listing.iter(), numbers)
+}
+
 /// Returns the sizes of the entries within `numbers` in a listing of entries or of their copies.
-pub(crate) fn collect_entry_sizes(
-    objects: &[ListedObject],
+pub(crate) fn parse_entry_sizes<'a>(
+    objects: impl Iterator<Item = &'a ListedObject>,
     numbers: Range<EntryNumber>,
 ) -> BTreeMap<EntryNumber, u64> {
     let get_size = |object: &ListedObject| match keys::parse_object_key(keys::get_original_key(
@@ -438,7 +442,7 @@ pub(crate) fn collect_entry_sizes(
         ObjectId::LogEntry { number, .. } => Some((number, object.size_bytes)),
         ObjectId::Segment(_) => None,
     };
-    objects.iter().filter_map(get_size).filter(|(number, _)| numbers.contains(number)).collect()
+    objects.filter_map(get_size).filter(|(number, _)| numbers.contains(number)).collect()
 }
 
 /// Reads the end of an entry. If that is too short, reads the length that its trailer states. If

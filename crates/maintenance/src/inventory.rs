@@ -10,7 +10,7 @@ use snapdisk_format::keys::{
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::{Epoch, ObjectId, SegmentId, SegmentPosition, VolumeId};
 use snapdisk_records::ObjectError;
-use snapdisk_store::{ListedObject, Store};
+use snapdisk_store::{CompleteListing, ListedObject, Store};
 
 #[derive(Default)]
 pub(crate) struct Inventory {
@@ -27,12 +27,18 @@ pub(crate) struct Inventory {
 }
 
 impl Inventory {
+    /// Also succeeds for a volume whose manifest is lost.
+    pub async fn list_objects(store: &Store, volume: VolumeId) -> Result<Self, ObjectError> {
+        let (prefix, manifest_key) = (get_volume_prefix(volume), get_manifest_key(volume));
+        Ok(Self::parse_listing(volume, &store.list_with_known_key(&prefix, &manifest_key).await?))
+    }
+
     /// Ignores keys that this release does not know, so they are never deleted.
-    pub async fn list_unverified(store: &Store, volume: VolumeId) -> Result<Self, ObjectError> {
+    fn parse_listing(volume: VolumeId, listing: &CompleteListing) -> Self {
         let mut inventory = Self::default();
         let mut pin_object_counts = BTreeMap::<Pin, usize>::new();
         let manifest_key = get_manifest_key(volume);
-        for object in store.list_with_known_key(&get_volume_prefix(volume), &manifest_key).await? {
+        for object in listing.iter() {
             if object.key == manifest_key {
                 inventory.has_manifest = true;
             } else if let Some(ObjectId::Segment(segment)) = parse_object_key(&object.key) {
@@ -42,12 +48,12 @@ impl Inventory {
             } else if let Some(lease) = SnapshotLease::parse_key(&object.key) {
                 inventory.leases.push(lease);
             } else if object.key == get_working_set_key(volume) {
-                inventory.working_set = Some(object);
+                inventory.working_set = Some(object.clone());
             } else if object.key == get_snapshot_copy_key(volume)
                 || parse_origin_marker_key(&object.key).is_some()
                 || object.key.starts_with(&get_version_prefix(volume))
             {
-                inventory.redundant_keys.push(object.key);
+                inventory.redundant_keys.push(object.key.clone());
             }
         }
         for (pin, object_count) in pin_object_counts {
@@ -55,13 +61,13 @@ impl Inventory {
             inventory.incomplete_pins.extend((object_count == 1).then_some(pin));
         }
         inventory.leases.sort_unstable();
-        Ok(inventory)
+        inventory
     }
 
-    /// Like [`Inventory::list_unverified`], but fails unless the result has every pin.
+    /// Like [`Inventory::list_objects`], but fails unless the result has every pin.
     pub async fn list(store: &Store, volume: VolumeId) -> Result<Self, ObjectError> {
         let inventory =
-            Some(Self::list_unverified(store, volume).await?).filter(|found| found.has_manifest);
+            Some(Self::list_objects(store, volume).await?).filter(|found| found.has_manifest);
         inventory.ok_or_else(|| ObjectError::Missing { key: get_manifest_key(volume) })
     }
 

@@ -12,7 +12,7 @@ mod snapshot_copy;
 mod version;
 
 pub use error::ObjectError;
-pub use index::{list_complete_index, list_index};
+pub use index::{list_complete_index, parse_index_entries};
 pub use manifest::{begin_manifest_swap, swap_manifest};
 pub use records::*;
 pub use repair::{RecordDamage, find_record_damage};

@@ -332,12 +332,9 @@ pub async fn discard_if_log_is_unknown(
 async fn is_log_unknown(store: &Store, log: LogId) -> Result<bool, ObjectError> {
     let key = keys::get_log_state_key(log.get_incarnation_log());
     let state = read_record::<LogState>(store, &key).await?;
-    let (prefix, state_key) = (keys::get_log_prefix(log), keys::get_log_state_key(log));
-    // A listing can be falsely empty, so both objects that name the set are also read.
     Ok(state
         .is_none_or(|state| state.phase == LogPhase::Reclaimed && state.replica_set_copy.is_none())
-        && store.get(&keys::get_replica_set_key(log)).await?.is_none()
-        && store.list_with_known_key(&prefix, &state_key).await?.is_empty())
+        && store.list_all(&keys::get_log_prefix(log), None).await?.is_empty())
 }
 
 /// A state that merely does not name the replica proves nothing: its CAS may still be in flight.

@@ -63,12 +63,14 @@ pub struct ListPage {
 }
 
 /// One LIST request to one shard.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct ListRequest<'a> {
     pub shard_index: usize,
     pub prefix: &'a str,
     pub start_after: Option<&'a str>,
     pub continuation_token: Option<&'a str>,
+    /// A backend may return more keys.
+    pub max_key_count: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -188,7 +190,7 @@ pub trait StoreBackend: Send + Sync + 'static {
         Ok(true)
     }
 
-    /// Lists one page of the keys under `prefix`, which ends with a slash.
+    /// Lists one page of the keys under `prefix`, which is empty or ends with a slash.
     async fn list(&self, prefix: &str, start_after: Option<&str>)
     -> Result<ListPage, RequestError>;
 

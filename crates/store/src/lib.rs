@@ -7,6 +7,7 @@ mod date_observer;
 mod entry_latency;
 mod health;
 mod hedging;
+mod listing;
 mod pacing;
 mod reliable;
 mod request_class;
@@ -25,6 +26,7 @@ pub use counting::{CountingStore, RequestCounts};
 pub use date_observer::{DateObserver, MAX_DATE_LAG};
 pub use health::Outage;
 pub use pacing::{PacingPolicy, UploadPacer};
+pub use listing::{CompleteListing, UnverifiedListing};
 pub use reliable::{DamageEvidence, DecodedObject, PutOutcome, Store, StoreConfig, StoreError};
 #[cfg(feature = "s3")]
 pub use s3::{

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use snapdisk_api::ErrorCode;
 use snapdisk_blockmap::map::find_blocks;
 use snapdisk_blockmap::object_cache::{ObjectCache, ObjectCacheConfig};
-use snapdisk_catalog::{CreationConfig, list_index};
+use snapdisk_catalog::{CreationConfig, list_complete_index};
 use snapdisk_emulator::MemoryStore;
 use snapdisk_format::catalog::Pin;
 use snapdisk_format::keys::{get_object_key, get_segment_prefix};
@@ -171,7 +171,7 @@ fn each_failed_read_of_a_pass_is_reported_and_deletes_nothing_live() {
                     f64::INFINITY,
                 );
                 let mut error_count = 0;
-                for entry in list_index(&host.store).await.unwrap() {
+                for entry in list_complete_index(&host.store).await.unwrap() {
                     let result =
                         maintainer.collect_family(&*host, Target::new(entry.volume, None)).await;
                     error_count += usize::from(result.is_err());
@@ -201,7 +201,7 @@ fn a_fork_that_races_with_deletion_and_collection_is_refused_or_intact() {
             host.create_volume("a").await;
             host.write_blocks("a", 0..BLOCK_COUNT, 1).await;
             host.create_snapshot("a", "s").await;
-            let entry = list_index(&host.store).await.unwrap().remove(0);
+            let entry = list_complete_index(&host.store).await.unwrap().remove(0);
             // The deleting host has no latency, so it fits between any two steps of the fork.
             let other = Host::start(host.runtime.clone(), fixture.memory.clone()).await;
             let (fork, ()) = tokio::join!(biased; host.fork_volume("a", Some("s"), "b"), async {
@@ -270,7 +270,7 @@ fn forks_of_a_deleted_template_keep_sharing_it() {
         let space =
             host.maintainer.measure_space(&host.find_volume("c").await.value).await.unwrap();
         assert_eq!(space.inherited_bytes, 0);
-        assert_eq!(list_index(&host.store).await.unwrap().len(), 1);
+        assert_eq!(list_complete_index(&host.store).await.unwrap().len(), 1);
     });
 }
 
@@ -404,7 +404,7 @@ fn empty_listings_delete_nothing_that_a_fork_needs() {
 /// Collects every volume, and returns the number of errors.
 async fn count_collection_errors(host: &Host) -> usize {
     let mut error_count = 0;
-    for entry in list_index(&host.store).await.unwrap() {
+    for entry in list_complete_index(&host.store).await.unwrap() {
         let result = host.maintainer.collect_family(host, Target::new(entry.volume, None)).await;
         error_count += usize::from(result.is_err());
     }
@@ -451,9 +451,7 @@ fn empty_listing_of_the_index_does_not_hide_a_fork_without_its_pin() {
     check_unpinned_fork_with_empty_listings("index/", false);
 }
 
-/// An open bug: the listing of a volume's origin marker has no known key.
 #[test]
-#[should_panic(expected = "the collection has deleted the data of a fork")]
 fn empty_listing_of_its_origin_does_not_hide_a_fork_without_its_manifest() {
     check_unpinned_fork_with_empty_listings("/origin/", true);
 }

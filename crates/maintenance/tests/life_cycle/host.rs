@@ -56,11 +56,8 @@ impl Fixture {
         self.memory.list_objects(prefix).into_iter().map(|object| object.key).collect()
     }
 
-    /// Omits the permanent end key of each shard.
     pub fn list_index_entries(&self) -> Vec<String> {
-        use snapdisk_format::catalog::{SHARD_COUNT, get_index_end_key};
-        let end_keys = Vec::from_iter((0..SHARD_COUNT).map(get_index_end_key));
-        self.list_keys("index/").into_iter().filter(|key| !end_keys.contains(key)).collect()
+        self.list_keys("index/")
     }
 
     pub async fn assert_only_tombstones_remain(&self) {
@@ -255,7 +252,7 @@ impl Host {
     /// Sums a dry run of each volume by itself.
     pub async fn estimate_gc(&self) -> GcReport {
         let mut total = Collection::default();
-        for entry in snapdisk_catalog::list_index(&self.store).await.unwrap() {
+        for entry in snapdisk_catalog::list_complete_index(&self.store).await.unwrap() {
             let target = Target::new(entry.volume, Some(entry.name));
             let mode = CollectionMode::DryRun;
             self.maintainer.collect_volume(self, &target, mode, &mut total).await.unwrap();
@@ -265,7 +262,7 @@ impl Host {
 
     pub async fn run_gc(&self) -> GcReport {
         let mut report = GcReport::default();
-        for entry in snapdisk_catalog::list_index(&self.store).await.unwrap() {
+        for entry in snapdisk_catalog::list_complete_index(&self.store).await.unwrap() {
             let target = Target::new(entry.volume, Some(entry.name));
             report += self.maintainer.collect_family(self, target).await.unwrap().report;
         }

@@ -33,7 +33,7 @@ pub(super) async fn find_served_snapshot<'a>(
 
 async fn has_lease(store: &Store, volume: VolumeId, snapshot: SnapshotId) -> Result<bool, Refusal> {
     let prefix = SnapshotLease::get_prefix(volume, snapshot);
-    let page = store.list_page(&get_volume_prefix(volume), Some(&prefix)).await;
+    let page = store.limit_retries().list_page(&get_volume_prefix(volume), Some(&prefix)).await;
     let page = page.map_err(|error| Refusal::Unavailable(error.to_string()))?;
     // The manifest sorts after the leases.
     let first = page.objects.first().ok_or_else(|| {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use snapdisk_api::{
     ApiError, CheckReport, CheckRequest, GcReport, GcRequest, Problem, Progress, ScheduleReport,
 };
-use snapdisk_catalog::{find_volume, has_recent_write_loss, list_complete_index, list_index};
+use snapdisk_catalog::{find_volume, has_recent_write_loss, list_complete_index};
 use snapdisk_cluster::{Cluster, Node, ServerRequest};
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::Manifest;
@@ -245,11 +245,7 @@ impl JobRunner {
                 vec![Target::new(volume, Some(name.to_owned()))]
             }
             None => {
-                let entries = match job {
-                    // A collection that omits a volume only deletes less.
-                    Job::Collect(_) => list_index(&self.maintainer.store).await?,
-                    _ => list_complete_index(&self.maintainer.store).await?,
-                };
+                let entries = list_complete_index(&self.maintainer.store).await?;
                 entries.into_iter().map(|it| Target::new(it.volume, Some(it.name))).collect()
             }
         };

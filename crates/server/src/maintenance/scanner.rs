@@ -236,14 +236,9 @@ impl IndexScanner {
         prefix: &str,
         cursor: &mut Option<String>,
     ) -> Result<Vec<ListedObject>, ObjectError> {
-        loop {
-            self.scan_limiter.acquire_tokens(1).await;
-            let page = self.node.store.list_page(prefix, cursor.as_deref()).await?;
-            if !page.is_truncated || !page.objects.is_empty() {
-                *cursor =
-                    page.objects.last().filter(|_| page.is_truncated).map(|last| last.key.clone());
-                return Ok(page.objects);
-            }
-        }
+        self.scan_limiter.acquire_tokens(1).await;
+        let page = self.node.store.list_page(prefix, cursor.as_deref()).await?;
+        *cursor = page.objects.last().filter(|_| page.is_truncated).map(|last| last.key.clone());
+        Ok(page.objects)
     }
 }

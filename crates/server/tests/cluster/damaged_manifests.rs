@@ -795,9 +795,7 @@ fn check_and_schedules_fail_on_falsely_empty_listings() {
     });
 }
 
-/// An open bug: a page of the list requires no known key.
 #[test]
-#[should_panic(expected = "the list omits a volume")]
 fn list_of_volumes_trusts_no_empty_listing() {
     run_cluster(1, async |cluster| {
         cluster.create_volume("a").await;

@@ -32,7 +32,7 @@ fn servers_that_start_together_or_in_turn_spread_their_logs_evenly() {
                     cluster.nodes.push(node);
                 }
                 assert_eq!(count_logs_by_shard(cluster).await, [4; SHARD_COUNT]);
-                assert_eq!(cluster.store.list_all("cluster/log-slots/", None).await.unwrap(), []);
+                assert_eq!(*cluster.store.list_all("cluster/log-slots/", None).await.unwrap(), []);
             },
         );
     }

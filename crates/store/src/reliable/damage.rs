@@ -193,8 +193,8 @@ impl Store {
     pub(super) async fn find_listed_size(&self, key: &str) -> Result<Option<u64>, StoreError> {
         let prefix = key.rfind('/').map_or("", |index| &key[..=index]);
         let start_after = key.strip_suffix(|_| true);
-        let objects = self.list_range(prefix, start_after, Some(key)).await?;
-        Ok(objects.iter().find(|object| object.key == key).map(|object| object.size_bytes))
+        let objects = self.list_unverified(prefix, start_after, Some(key)).await?;
+        Ok(objects.iterate_found_objects().find(|object| object.key == key).map(|object| object.size_bytes))
     }
 
     /// The result has the shard of `key`, and ends with it, since a fault may depend on the path.

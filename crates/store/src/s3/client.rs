@@ -326,7 +326,7 @@ impl StoreBackend for S3Store {
     ) -> Result<ListPage, RequestError> {
         follow_continuation_tokens(|token| async move {
             let continuation_token = token.as_deref();
-            let request = ListRequest { shard_index: 0, prefix, start_after, continuation_token };
+            let request = ListRequest { prefix, start_after, continuation_token, ..Default::default() };
             self.list_shard(request).await
         })
         .await
@@ -338,6 +338,7 @@ impl StoreBackend for S3Store {
         let options = PaginatedListOptions {
             offset: start_after.map(|key| self.add_root_prefix(key)),
             page_token: continuation_token.map(str::to_owned),
+            max_keys: request.max_key_count,
             ..PaginatedListOptions::default()
         };
         let response = self.select_client().list_paginated(Some(&full_prefix), options).await;

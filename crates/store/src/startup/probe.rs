@@ -10,6 +10,7 @@ use snapdisk_runtime::Runtime;
 use super::ShardClient;
 use super::StartupFailure::{self, Unsafe};
 use crate::staged_uploads::sweep_staged_uploads;
+use crate::listing::EmptyPages;
 use crate::{ETag, ListPage, Object, PutOutcome, Store, StoreBackend};
 
 pub(crate) const PROBES_PREFIX: &str = "store/probes/";
@@ -137,12 +138,12 @@ async fn list_probes(
     start_after: Option<&str>,
 ) -> Result<ListPage, StartupFailure> {
     for _ in 1..MAX_READ_COUNT {
-        let page = store.list_page(prefix, start_after).await?;
+        let page = store.list_merged_page(prefix, start_after, EmptyPages::Trust).await?;
         if !page.objects.is_empty() {
             return Ok(page);
         }
     }
-    Ok(store.list_page(prefix, start_after).await?)
+    Ok(store.list_merged_page(prefix, start_after, EmptyPages::Trust).await?)
 }
 
 /// Repeats a GET whose body no PUT has sent. That is a wrong response, and not a stale one.

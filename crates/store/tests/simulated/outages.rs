@@ -83,12 +83,31 @@ fn empty_page_hides_no_key_from_a_listing_with_a_known_key() {
             let objects = store.list_with_known_key("a/b/", known_key).await.unwrap();
             assert!(objects.iter().map(|object| &object.key).eq(&keys), "{objects:?}");
         }
-        assert_eq!(store.list_with_known_key("a/c/", "a/c/lost").await, Ok(Vec::new()));
+        assert_eq!(*store.list_with_known_key("a/c/", "a/c/lost").await.unwrap(), []);
     });
 }
 
 #[test]
-fn deletion_of_listed_keys_costs_logarithmically_many_requests() {
+fn empty_page_hides_no_key_from_a_listing_without_a_known_key() {
+    let config = FaultConfig { empty_listing_probability: 0.4, ..FaultConfig::default() };
+    run_with_faults(1, config, async |Fixture { store, .. }| {
+        let keys: Vec<_> = (0..10).map(|index| format!("a/b/{index}")).collect();
+        for key in &keys {
+            store.create_immutable(key, Bytes::new()).await.unwrap();
+        }
+        for _ in 0..100 {
+            let objects = store.list_all("a/b/", None).await.unwrap();
+            assert!(objects.iter().map(|object| &object.key).eq(&keys), "{objects:?}");
+            assert_eq!(store.list_page("a/b/", None).await.unwrap().objects[0].key, keys[0]);
+            for empty_prefix in ["a/a/", "a/c/"] {
+                assert_eq!(*store.list_all(empty_prefix, None).await.unwrap(), []);
+            }
+        }
+    });
+}
+
+#[test]
+fn deletion_of_listed_keys_costs_few_requests() {
     run_with_faults(1, FaultConfig::with_latency(LATENCY), async |fixture| {
         let Fixture { runtime, store, counters, .. } = &fixture;
         let keys: Vec<_> = (0..4000).map(|index| format!("a/b/{index:04}")).collect();
@@ -104,7 +123,8 @@ fn deletion_of_listed_keys_costs_logarithmically_many_requests() {
             get_request_count()
         };
         let (objects, earlier_count) = join(store.list_all("a/b/", None), delete_keys).await;
-        assert!(objects.unwrap().iter().map(|object| &object.key).eq(&keys[..1]));
+        let objects = objects.unwrap();
+        assert!(objects.iter().map(|object| &object.key).eq(&keys[..objects.len().max(1)]));
         let request_count = get_request_count() - earlier_count;
         assert!(request_count <= 16, "{request_count} LIST requests followed the deletion");
     });
