@@ -53,6 +53,16 @@ impl Client {
         self.send_query(Method::DELETE, &get_volume_path(name, "")?, request).await
     }
 
+    /// Fails with `not_found` if the volume called `name` has another identifier than `id`.
+    pub async fn delete_volume_with_id(
+        &self,
+        name: &str,
+        id: &str,
+        request: &DeleteVolumeRequest,
+    ) -> Result<()> {
+        self.send_deletion(&get_volume_path(name, "")?, id, request).await
+    }
+
     pub async fn fork_volume(
         &self,
         source: &str,

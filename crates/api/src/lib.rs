@@ -29,6 +29,9 @@ pub use volumes::*;
 /// The HTTP header from which a server derives the [`RequestId`].
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 
+/// The HTTP header that limits a deletion to the volume with this `id`.
+pub const VOLUME_ID_HEADER: &str = "snapdisk-volume-id";
+
 /// The HTTP header whose value `true` makes a new volume or snapshot temporary, so that garbage
 /// collection deletes it. A server of an earlier release ignores a header, but refuses a field.
 pub const TEMPORARY_HEADER: &str = "snapdisk-temporary";

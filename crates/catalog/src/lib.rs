@@ -36,7 +36,7 @@ pub use loss_guard::{
 };
 pub use name_repair::{find_missing_index_key, restore_index_entry};
 pub use request_ids::{check_not_refused, is_request_applied, record_request};
-pub use routing::{Router, edit_named_volume, edit_ownerless_volume};
+pub use routing::{Router, edit_expected_volume, edit_named_volume, edit_ownerless_volume};
 pub use settings::{NewVolume, VolumeSettings};
 pub use snapdisk_records::list_complete_index;
 pub use unrecoverable::{

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_model::CatalogError;
-use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_manifest, swap_manifest};
+use snapdisk_records::{ObjectError, SwapOutcome, Versioned, advance_version_record, read_manifest, swap_manifest};
 use snapdisk_runtime::{Backoff, Runtime};
 use snapdisk_store::Store;
 
@@ -40,6 +40,24 @@ pub async fn edit_named_volume(
     name: &str,
     edit: Edit,
 ) -> Result<(VolumeId, EditOutcome), CatalogError> {
+    edit_expected_volume(runtime, store, router, name, None, edit).await
+}
+
+/// Like [`edit_named_volume`], but changes no volume whose identifier differs from `expected_id`.
+pub async fn edit_expected_volume(
+    runtime: &Runtime,
+    store: &Store,
+    router: &dyn Router,
+    name: &str,
+    expected_id: Option<VolumeId>,
+    edit: Edit,
+) -> Result<(VolumeId, EditOutcome), CatalogError> {
+    let require_expected_id = |id| match expected_id {
+        Some(expected_id) if expected_id != id => Err(CatalogError::NotFound(format!(
+            "volume {name} with the identifier {expected_id} does not exist"
+        ))),
+        _ => Ok(()),
+    };
     let Edit::User(request_id, user_edit) = &edit else {
         return Err(CatalogError::Internal(format!("{edit:?} is not a user's edit")));
     };
@@ -55,14 +73,19 @@ pub async fn edit_named_volume(
             UserEdit::Delete { with_snapshots: true, force: true },
         ) => {
             check_archive(store, name, request_id).await?;
+            require_expected_id(record.volume)?;
             discard_damaged_manifest(runtime, store, record.volume, name, Some(request_id)).await?
         }
         (result, _) => result.map_err(|error| create_unreadable_manifest_error(name, error))?,
     };
     check_not_archived(store, &manifest, request_id, was_archived).await?;
     let manifest = find_affected_volume(store, manifest, request_id).await?;
+    require_expected_id(manifest.id)?;
     match edit.complete_earlier_attempt(store, &manifest).await {
-        Some(outcome) => Ok((manifest.id, outcome)),
+        Some(outcome) => {
+            advance_version_record(store, &manifest).await.map_err(ObjectError::from)?;
+            Ok((manifest.id, outcome))
+        }
         None => Ok((manifest.id, router.edit_volume(manifest, edit).await?)),
     }
 }

@@ -17,6 +17,7 @@ use crate::ownership::Ownership;
 use crate::progress::{LogPositions, Progress};
 use crate::recent_entries::RecentEntries;
 use crate::set_copy::SetCopy;
+use crate::trim_holds::TrimHolds;
 
 /// A batch that the log has taken, with its source.
 pub(crate) type SourcedBatch = (Arc<dyn RecordSource>, LogBatch);
@@ -40,6 +41,7 @@ pub struct Log {
     pub(crate) recent_entries: Mutex<RecentEntries>,
     /// The trim point, and since when a source has held it.
     pub(crate) held_trim_point: Mutex<Option<(EntryNumber, Instant)>>,
+    pub trim_holds: TrimHolds,
     progress: Mutex<Progress>,
     stored_entry_count: AtomicU64,
     stored_bytes: AtomicU64,
@@ -67,6 +69,7 @@ impl Log {
             wait_start: Watch::default(),
             recent_entries: Mutex::default(),
             held_trim_point: Mutex::default(),
+            trim_holds: TrimHolds::default(),
             progress: Mutex::default(),
             stored_entry_count: AtomicU64::default(),
             stored_bytes: AtomicU64::default(),

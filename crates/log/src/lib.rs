@@ -23,6 +23,7 @@ mod set_copy;
 mod start;
 mod state;
 mod store_writes;
+mod trim_holds;
 mod trimmed_ranges;
 mod writer;
 

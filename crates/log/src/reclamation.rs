@@ -3,7 +3,7 @@
 use futures::{StreamExt, TryStreamExt, future, stream};
 use snapdisk_format::log::{LogPhase, LogState};
 use snapdisk_format::{EntryNumber, LogId, VolumeId};
-use snapdisk_records::{ObjectError, list_complete_index, read_manifest};
+use snapdisk_records::{ObjectError, advance_version_record, list_complete_index, read_manifest};
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
@@ -79,7 +79,12 @@ pub async fn find_dependents(
         };
         let is_owner = manifest.get_owner_log() == Some(log);
         let is_replayed = manifest.replay.iter().any(|source| source.log == log);
-        Ok((is_owner || is_replayed).then_some(volume))
+        if is_owner || is_replayed {
+            return Ok(Some(volume));
+        }
+        // Otherwise a rollback to a version that needs the log would go undetected.
+        advance_version_record(store, &manifest).await?;
+        Ok(None)
     };
     let results = stream::iter(volumes).map(find_dependent).buffered(MAX_CONCURRENT_READS);
     results.try_filter_map(future::ok).try_collect().await

@@ -9,7 +9,7 @@ use futures::future::{BoxFuture, Shared, try_join};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use snapdisk_format::log::{
-    BatchRecord, EntryMetadata, EntrySummary, LogPhase, LogState, SEAL_LENGTH, encode_seal,
+    BatchRecord, EntryMetadata, EntrySummary, LogPhase, LogState, SEAL_LENGTH,
 };
 use snapdisk_format::{
     DecodeError, EntryNumber, Epoch, LogId, ObjectId, VolumeId, WriteSequence, keys,

@@ -95,8 +95,10 @@ pub(crate) fn create_next_state(log: &Log, current: &LogState) -> Option<LogStat
     let mut retained_entries = BTreeSet::new();
     let first_needed_entries =
         sources.iter().filter_map(|(_, source)| source.find_needed_entries(&mut retained_entries));
+    let first_needed_entry = first_needed_entries.fold(stored_end, EntryNumber::min);
+    let first_held_entry = log.trim_holds.find_needed_entries(&mut retained_entries);
     let mut next = LogState {
-        trim_point: first_needed_entries.fold(stored_end, EntryNumber::min),
+        trim_point: first_needed_entry.min(first_held_entry.unwrap_or(EntryNumber::MAX)),
         trimmed_ranges: current.trimmed_ranges.clone(),
         retained_entries: retained_entries.into_iter().collect(),
         stored_end,

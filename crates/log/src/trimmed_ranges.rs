@@ -28,6 +28,9 @@ pub(crate) fn update_trimmed_ranges(
     let Some(end) = log.recent_entries.lock().find_proven_end() else { return };
     let start = next.trimmed_ranges.last().map_or(next.trim_point, |range| range.end);
     let needed_ranges = sources.iter().filter_map(|(_, source)| source.find_needed_range(start));
+    let find_held_range =
+        || Some(log.trim_holds.find_needed_entries(&mut Default::default())?..EntryNumber::MAX);
+    let needed_ranges = needed_ranges.chain(std::iter::once_with(find_held_range).flatten());
     let range_count = next.trimmed_ranges.len();
     add_unneeded_ranges(&mut next.trimmed_ranges, start..end.min(next.stored_end), needed_ranges);
     if next.trimmed_ranges.len() > range_count {

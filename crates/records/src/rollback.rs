@@ -71,6 +71,12 @@ impl VersionUpdate {
     }
 }
 
+/// Completes the commit of the stored `manifest`, whose writer may have crashed before it updated the
+/// version record. Creates no record, since the volume may have been deleted.
+pub async fn advance_version_record(store: &Store, manifest: &Manifest) -> Result<(), StoreError> {
+    Box::pin(repair_version_record(store, manifest, true)).await
+}
+
 /// Replaces a version record that is missing, corrupt or older than the stored `manifest`.
 pub async fn repair_version_record(
     store: &Store,

@@ -131,6 +131,17 @@ impl Client {
         self.send_with_retries(method, path, None, |request| request.query(query), read_json).await
     }
 
+    pub(super) async fn send_deletion(
+        &self,
+        path: &str,
+        volume_id: &str,
+        query: &impl Serialize,
+    ) -> Result<(), ApiError> {
+        let add_parameters =
+            |request: RequestBuilder| request.query(query).header(crate::VOLUME_ID_HEADER, volume_id);
+        self.send_with_retries(Method::DELETE, path, AgeProof::Omitted, add_parameters, read_json).await
+    }
+
     /// Calls an endpoint that answers with lines of [`JobEvent`]. A retry starts the job again.
     pub(super) async fn run_job<T: DeserializeOwned>(
         &self,

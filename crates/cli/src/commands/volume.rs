@@ -152,7 +152,16 @@ pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
         }
         Command::Delete { name, with_snapshots, force } => {
             let request = DeleteVolumeRequest { with_snapshots, force };
-            client.delete_volume(&name, &request).await.map_err(|mut error| {
+            // The identifier keeps a late duplicate of the request from deleting the name's next volume.
+            let result = match client.get_volume(&name).await {
+                Ok(volume) => client.delete_volume_with_id(&name, &volume.id, &request).await,
+                // The API does not show the identifier of a volume whose manifest is damaged.
+                Err(error) if error.code == ErrorCode::DataLoss => {
+                    client.delete_volume(&name, &request).await
+                }
+                Err(error) => Err(error),
+            };
+            result.map_err(|mut error| {
                 if error.code == ErrorCode::InUse {
                     error.message += "; --force deletes it anyway";
                 }

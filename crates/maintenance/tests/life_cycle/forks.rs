@@ -262,7 +262,7 @@ fn run_generations(generation_duration: Duration) -> (u64, usize) {
             host.runtime.sleep_until(deadline).await;
         }
         assert_eq!(host.read_values("g12").await, [1; BLOCK_COUNT]);
-        let entries = snapdisk_catalog::list_index(&host.store).await.unwrap();
+        let entries = snapdisk_catalog::list_complete_index(&host.store).await.unwrap();
         (fixture.count_segment_bytes(), entries.len())
     })
 }

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use axum::extract::{Path, Query, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::{Extension, Json};
+use snapdisk_format::VolumeId;
 use snapdisk_api::{
-    Access, CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest, ForkVolumeRequest,
+    Access, ApiError, ErrorCode, VOLUME_ID_HEADER, CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest, ForkVolumeRequest,
     Grant, MoveVolumeRequest, MoveVolumeResponse, Page, PageRequest, RequestId, ResetExportRequest,
     ResizeVolumeRequest, RestoreVolumeRequest, RestoreVolumeResponse, UpdateVolumeRequest,
     VolumeInfo, VolumeSummary,
@@ -88,17 +89,34 @@ async fn get_volume(
 }
 
 /// Delete a volume
-#[utoipa::path(delete, path = "/v1/volumes/{name}", params(DeleteVolumeRequest), responses((status = 204)))]
+#[utoipa::path(
+    delete,
+    path = "/v1/volumes/{name}",
+    params(
+        DeleteVolumeRequest,
+        ("snapdisk-volume-id" = Option<String>, Header, description = "Delete the volume only if it has this `id`."),
+    ),
+    responses((status = 204))
+)]
 async fn delete_volume(
     State(server): State<Server>,
     Extension(grant): Extension<Grant>,
     Extension(request_id): Extension<RequestId>,
     Path(name): Path<String>,
     Query(request): Query<DeleteVolumeRequest>,
+    headers: HeaderMap,
 ) -> HttpResult<StatusCode> {
     grant.authorize_volume(Access::Write, &name)?;
-    server.volumes.delete_volume(request_id, &name, request).await?;
+    let expected_id = headers.get(VOLUME_ID_HEADER).map(parse_volume_id).transpose()?;
+    server.volumes.delete_expected_volume(request_id, &name, expected_id, request).await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+fn parse_volume_id(value: &HeaderValue) -> Result<VolumeId, ApiError> {
+    value.to_str().ok().and_then(|text| text.parse().ok()).ok_or_else(|| {
+        let message = format!("the volume identifier {value:?} is not 16 hexadecimal digits");
+        ApiError::new(ErrorCode::InvalidArgument, message)
+    })
 }
 
 /// Grow a volume

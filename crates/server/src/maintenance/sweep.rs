@@ -117,7 +117,7 @@ pub(super) async fn sweep_logs(node: &Node) -> Result<Vec<Problem>, ObjectError>
     };
     let store = node.store.limit_retries();
     let listings = [LOGS_PREFIX, ENTRY_COPIES_PREFIX].map(|it| store.list_all(it, None));
-    let logs = find_logs(&try_join_all(listings).await?.concat());
+    let logs = find_logs(&Vec::from_iter(try_join_all(listings).await?.into_iter().flatten()));
     let results = stream::iter(logs).map(collect).buffered(MAX_CONCURRENT_LOGS);
     Ok(results.filter_map(std::future::ready).collect().await)
 }

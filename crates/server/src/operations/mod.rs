@@ -1,5 +1,6 @@
 //! The administration calls on volumes and snapshots.
 
+mod deletion;
 mod exports;
 mod loss_guard;
 mod recovery;

@@ -854,9 +854,37 @@ fn rollback_of_a_manifest_without_its_version_record_is_reported() {
     });
 }
 
-/// An open bug: a move's release lets its log be trimmed before the version record has it.
 #[test]
-#[should_panic(expected = "a saved write is gone, and `check` passes")]
+fn rollback_of_a_manifest_after_the_reclamation_of_its_log_is_reported() {
+    run_configured_cluster(2, release_idle_volumes_early, async |cluster| {
+        let key = get_manifest_key(cluster.create_volume("a").await.id);
+        let client = cluster.connect(1, "a").await;
+        let acquired = cluster.objects.get(&key, None).await.unwrap().bytes;
+        client.write(0, create_block(1)).await.unwrap();
+        fail_version_record_updates(cluster);
+        drop(client);
+        // The release of the idle volume is stored, and its owner then waits for the version record.
+        cluster.sleep(10.0).await;
+        cluster.kill_node(1);
+        cluster.sleep(30.0).await;
+        cluster.objects.put(&key, acquired, PutCondition::Always).await.unwrap();
+        expect_problem_or_saved_write(cluster).await;
+    });
+}
+
+/// Affects all nodes but the first.
+fn fail_version_record_updates(cluster: &Cluster) {
+    for node in &cluster.nodes[1..] {
+        node.set_store_faults(FaultConfig {
+            key_substring: "/versions/".into(),
+            operations: [snapdisk_store::Operation::Put].into(),
+            is_unavailable: true,
+            ..Default::default()
+        });
+    }
+}
+
+#[test]
 fn rollback_of_a_manifest_with_a_lagging_version_record_is_reported() {
     run_cluster(3, async |cluster| {
         let key = get_manifest_key(cluster.create_volume("a").await.id);
@@ -864,14 +892,7 @@ fn rollback_of_a_manifest_with_a_lagging_version_record_is_reported() {
         let client = cluster.connect(1, "a").await;
         let acquired = cluster.objects.get(&key, None).await.unwrap().bytes;
         client.write(0, create_block(1)).await.unwrap();
-        for node in &cluster.nodes[1..] {
-            node.set_store_faults(FaultConfig {
-                key_substring: "/versions/".into(),
-                operations: [snapdisk_store::Operation::Put].into(),
-                is_unavailable: true,
-                ..Default::default()
-            });
-        }
+        fail_version_record_updates(cluster);
         // The reply waits for the version record.
         let transfer = cluster.move_volume("a", 1, 2);
         cluster.runtime.timeout(Duration::from_secs(3), transfer).await.unwrap_err();

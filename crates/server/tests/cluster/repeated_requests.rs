@@ -598,3 +598,29 @@ fn refusal_for_a_free_name_is_final_only_while_its_objects_exist() {
         node.call(|server| delete_volume(server, REQUEST_ID)).await.unwrap();
     });
 }
+
+#[test]
+fn deletion_with_an_identifier_spares_the_next_volume_of_the_name() {
+    run_cluster(1, async |cluster| {
+        // Each call has its own request identifier, like a duplicate without an idempotency key.
+        let delete = |request_id, volume_id| {
+            cluster.nodes[0].call(async move |server: Server| {
+                let request = DeleteVolumeRequest { with_snapshots: true, force: true };
+                let (request_id, volume_id) = (RequestId(request_id), Some(volume_id));
+                server.volumes.delete_expected_volume(request_id, "v0", volume_id, request).await
+            })
+        };
+        let first_id = cluster.create_volume("v0").await.id;
+        delete(1, first_id).await.unwrap();
+        let second_id = cluster.create_volume("v0").await.id;
+        delete(1, first_id).await.unwrap();
+        assert_eq!(get_error_code(delete(2, first_id).await), ErrorCode::NotFound);
+        cluster.write_block("v0", 0, 1).await;
+        delete(3, second_id).await.unwrap();
+
+        let key = snapdisk_format::keys::get_manifest_key(cluster.create_volume("v0").await.id);
+        cluster.store.delete(std::slice::from_ref(&key)).await.unwrap();
+        delete(4, first_id).await.unwrap_err();
+        assert_eq!(cluster.store.get(&key).await, Ok(None), "the damaged volume was discarded");
+    });
+}

@@ -7,7 +7,7 @@ use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_log::{repair_owned_record, retry_write};
 use snapdisk_records::{
-    SwapOutcome, Versioned, attempt_snapshot_copy, begin_replacement, find_record_damage,
+    SwapOutcome, Versioned, advance_version_record, attempt_snapshot_copy, begin_replacement, find_record_damage,
     have_equal_snapshots,
 };
 
@@ -39,23 +39,38 @@ impl Volume {
                 // A release may have been applied, and then the damaged version is the next owner's.
                 Err(error) if error.is_damage() && next.owner.is_some() => {
                     let outcome = repair_owned_record(&self.0.log, key, next.clone()).await?;
-                    return outcome
-                        .inspect(|it| self.start_snapshot_copy(current, it))
-                        .ok_or(error);
+                    let outcome = outcome.ok_or(error)?;
+                    self.start_snapshot_copy(current, &outcome);
+                    if let SwapOutcome::Applied(stored) = &outcome {
+                        advance_version_record(&context.store, stored).await?;
+                    }
+                    return Ok(outcome);
                 }
                 result => result?,
             };
             self.start_snapshot_copy(current, &outcome);
-            // These clients are paused until the next acquisition, whose update covers the release.
+            // The release may have been applied, and its successor's writer may have crashed.
+            if let SwapOutcome::Superseded(stored) = &outcome
+                && next.owner.is_none()
+            {
+                advance_version_record(&context.store, stored).await?;
+            }
+            // Connected clients are paused until the next acquisition, so only the log's trim point
+            // waits for the version record.
             if next.owner.is_none()
                 && next.state == VolumeState::Ready
                 && self.get_status().session_count > 0
             {
-                drop(context.start_version_update(update));
+                let hold = self.0.log.trim_holds.hold_needed_entries(&*self.0);
+                let pending_version = context.start_version_update(update);
+                context.runtime.spawn_detached(async move {
+                    pending_version.await.ok();
+                    drop(hold);
+                });
             } else {
                 Box::pin(update.save_version(&context.store)).await?;
             }
-            Ok(outcome)
+            Ok::<_, snapdisk_records::ObjectError>(outcome)
         };
         match retry_write(&context.runtime, swap).await {
             // The deletion of a damaged volume is no takeover, so the other volumes continue.

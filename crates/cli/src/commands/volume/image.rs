@@ -120,7 +120,7 @@ pub async fn run_import(arguments: ImportArguments, options: &ClientOptions) -> 
         Ok(())
     };
     let result = run_interruptible(copy).await.with_context(describe_error);
-    if let Err(error) = delete_own_staging_volume(&api, &staging).await {
+    if let Err(error) = delete_staging_volume(&api, &staging, true).await {
         tracing::warn!(volume = staging.name, %error, "cannot delete a temporary volume; gc will");
     }
     result?;
@@ -141,7 +141,7 @@ async fn create_staging_volume(
     if let Some(existing) = find_volume(api, &name).await? {
         let message = format!("the import needs the name of volume {name}; delete that volume");
         ensure!(existing.is_temporary, create_error(message));
-        let deletion = delete_staging_volume(api, &name, false).await;
+        let deletion = delete_staging_volume(api, &existing, false).await;
         deletion.context("cannot replace the volume of another import")?;
     }
     let request = CreateVolumeRequest { name, ..request };
@@ -155,18 +155,10 @@ async fn find_volume(api: &ApiClient, name: &str) -> Result<Option<VolumeInfo>, 
     }
 }
 
-/// Once the connection has ended, another import may have replaced `staging`.
-async fn delete_own_staging_volume(api: &ApiClient, staging: &VolumeInfo) -> Result<(), ApiError> {
-    match find_volume(api, &staging.name).await? {
-        Some(found) if found.id == staging.id => {
-            delete_staging_volume(api, &found.name, true).await
-        }
-        _ => Ok(()),
-    }
-}
-
-async fn delete_staging_volume(api: &ApiClient, name: &str, force: bool) -> Result<(), ApiError> {
-    match api.delete_volume(name, &DeleteVolumeRequest { with_snapshots: true, force }).await {
+/// Succeeds if another import has replaced `staging`.
+async fn delete_staging_volume(api: &ApiClient, staging: &VolumeInfo, force: bool) -> Result<(), ApiError> {
+    let request = DeleteVolumeRequest { with_snapshots: true, force };
+    match api.delete_volume_with_id(&staging.name, &staging.id, &request).await {
         Err(error) if error.code == ErrorCode::NotFound => Ok(()),
         result => result,
     }
