@@ -8,7 +8,7 @@ use snapdisk_format::catalog::{IndexEntry, NameRecord, get_name_key};
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_records::{
-    ObjectError, RecordDamage, SwapOutcome, Versioned, find_record_damage, read_manifest,
+    ObjectError, RecordDamage, SwapOutcome, Versioned, find_record_damage, parse_index_entries, read_manifest,
     read_record, swap_record,
 };
 use snapdisk_runtime::Runtime;
@@ -20,7 +20,8 @@ use crate::{list_complete_index, read_indexed_manifest};
 #[derive(Clone, Copy)]
 pub(crate) enum IndexListing {
     AfterMiss,
-    /// Saves a round trip for a name that is probably unused.
+    /// Saves two round trips for a name that is probably unused. The listing is unverified, so the
+    /// caller must run [`rebuild_hidden_name_record`] before it binds the name.
     Concurrent,
 }
 
@@ -34,7 +35,7 @@ pub(crate) async fn read_or_rebuild_name_record(
     let list_early = async {
         match listing {
             IndexListing::AfterMiss => None,
-            IndexListing::Concurrent => Some(list_entries(store, name).await),
+            IndexListing::Concurrent => Some(list_unverified_entries(store, name).await),
         }
     };
     let (record, entries) = futures::join!(read_record(store, &key), list_early);
@@ -78,8 +79,8 @@ pub(crate) async fn rebuild_hidden_name_record(
 ) -> Result<(), ObjectError> {
     let prefix = IndexEntry::get_name_prefix(&own_entry.name);
     let objects = store.list_with_known_key(&prefix, &own_entry.get_key()).await?;
-    let entries = objects.iter().filter_map(|object| IndexEntry::parse_key(&object.key));
-    let other_entries = entries.filter(|entry| entry != own_entry).collect();
+    let mut other_entries = parse_index_entries(&objects);
+    other_entries.retain(|entry| entry != own_entry);
     rebuild_missing_record(store, &get_name_key(&own_entry.name), other_entries).await.map(drop)
 }
 
@@ -98,8 +99,12 @@ async fn rebuild_missing_record(
 }
 
 async fn list_entries(store: &Store, name: &str) -> Result<Vec<IndexEntry>, ObjectError> {
-    let objects = store.list_all(&IndexEntry::get_name_prefix(name), None).await?;
-    Ok(objects.iter().filter_map(|object| IndexEntry::parse_key(&object.key)).collect())
+    Ok(parse_index_entries(&store.list_all(&IndexEntry::get_name_prefix(name), None).await?))
+}
+
+async fn list_unverified_entries(store: &Store, name: &str) -> Result<Vec<IndexEntry>, ObjectError> {
+    let objects = store.list_unverified(&IndexEntry::get_name_prefix(name), None, None).await?;
+    Ok(objects.iterate_found_objects().filter_map(|object| IndexEntry::parse_key(&object.key)).collect())
 }
 
 /// Returns the ready volume among `entries` or, without one, a volume whose manifest is damaged.

@@ -79,7 +79,7 @@ async fn read_listed_copy(
     key: &str,
 ) -> Result<Option<Versioned<Manifest>>, ObjectError> {
     match read_record(store, key).await? {
-        None if !store.list_all(key, None).await?.is_empty() => {
+        None if store.list_unverified(key, None, None).await?.iterate_found_objects().count() > 0 => {
             read_required_record(store, key).await.map(Some)
         }
         copy => Ok(copy),

@@ -160,11 +160,7 @@ impl VolumeOperations {
         name: &str,
         request: DeleteVolumeRequest,
     ) -> Result<(), ApiError> {
-        let DeleteVolumeRequest { with_snapshots, force } = request;
-        let edit = UserEdit::Delete { with_snapshots, force };
-        let (volume, _) = self.apply_user_edit(request_id, name, edit).await?;
-        self.maintainer.record_deletion(volume, name);
-        Ok(())
+        self.delete_expected_volume(request_id, name, None, request).await
     }
 
     pub async fn move_volume(

@@ -262,10 +262,8 @@ impl Cluster {
         self.shards.iter().for_each(|shard| shard.set_config(faults.clone()));
     }
 
-    /// Excludes the end key of each shard, which is never deleted.
     pub fn count_index_entries(&self) -> usize {
-        let objects = self.objects.list_objects("index/");
-        objects.iter().filter(|object| !object.key.ends_with("/~end")).count()
+        self.objects.list_objects("index/").len()
     }
 
     pub fn kill_node(&self, index: usize) {
