@@ -1,5 +1,7 @@
 # GC trusted an empty listing of the index
 
+Superseded by [Every empty listing is verified](verified-empty-listings.md).
+
 **Found by** an independent check of clients' requests against the promises, by a model.
 
 **How it showed.** The store lost both objects of a fork's pin, and half of its listings were falsely empty. GC deleted the inherited segments of 15 of 40 forks, which then gave EIO.

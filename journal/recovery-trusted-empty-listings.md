@@ -1,5 +1,7 @@
 # A recovery and a drain trusted falsely empty listings
 
+Superseded by [Every empty listing is verified](verified-empty-listings.md).
+
 **Found by** a reading of the code, by a model, and shown in virtual time. The second case came from a search for the same mistake.
 
 | Damage, beside an empty LIST | How it showed | Fix |
