@@ -8,8 +8,8 @@ use snapdisk_format::catalog::{IndexEntry, NameRecord, get_name_key};
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_records::{
-    ObjectError, RecordDamage, SwapOutcome, Versioned, find_record_damage, parse_index_entries, read_manifest,
-    read_record, swap_record,
+    ObjectError, RecordDamage, SwapOutcome, Versioned, find_record_damage, parse_index_entries,
+    read_manifest, read_record, swap_record,
 };
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
@@ -102,9 +102,15 @@ async fn list_entries(store: &Store, name: &str) -> Result<Vec<IndexEntry>, Obje
     Ok(parse_index_entries(&store.list_all(&IndexEntry::get_name_prefix(name), None).await?))
 }
 
-async fn list_unverified_entries(store: &Store, name: &str) -> Result<Vec<IndexEntry>, ObjectError> {
+async fn list_unverified_entries(
+    store: &Store,
+    name: &str,
+) -> Result<Vec<IndexEntry>, ObjectError> {
     let objects = store.list_unverified(&IndexEntry::get_name_prefix(name), None, None).await?;
-    Ok(objects.iterate_found_objects().filter_map(|object| IndexEntry::parse_key(&object.key)).collect())
+    Ok(objects
+        .iterate_found_objects()
+        .filter_map(|object| IndexEntry::parse_key(&object.key))
+        .collect())
 }
 
 /// Returns the ready volume among `entries` or, without one, a volume whose manifest is damaged.

@@ -6,7 +6,9 @@ use async_trait::async_trait;
 use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_model::CatalogError;
-use snapdisk_records::{ObjectError, SwapOutcome, Versioned, advance_version_record, read_manifest, swap_manifest};
+use snapdisk_records::{
+    ObjectError, SwapOutcome, Versioned, advance_version_record, read_manifest, swap_manifest,
+};
 use snapdisk_runtime::{Backoff, Runtime};
 use snapdisk_store::Store;
 

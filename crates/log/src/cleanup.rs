@@ -58,6 +58,7 @@ async fn list_copies(
     let [start_after, last_key] = [numbers.start, numbers.end]
         .map(|number| get_previous_entry_key(log, number).map(|key| keys::get_copy_key(&key)));
     let prefix = keys::get_copy_key(&keys::get_log_entry_prefix(log));
-    let objects = store.list_unverified(&prefix, start_after.as_deref(), last_key.as_deref()).await?;
+    let objects =
+        store.list_unverified(&prefix, start_after.as_deref(), last_key.as_deref()).await?;
     Ok(parse_entry_sizes(objects.iterate_found_objects(), numbers))
 }

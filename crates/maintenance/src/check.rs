@@ -444,9 +444,8 @@ impl RootChecker<'_> {
         let store = &self.maintainer.store;
         let missing: BTreeSet<_> =
             volumes.filter(|id| !self.inventories.contains_key(id)).collect();
-        let list = |id| async move {
-            Inventory::list_objects(store, id).await.map(|found| (id, found))
-        };
+        let list =
+            |id| async move { Inventory::list_objects(store, id).await.map(|found| (id, found)) };
         let listings = stream::iter(missing).map(list).buffered(MAX_CONCURRENT_LISTINGS);
         self.inventories.extend(listings.try_collect::<Vec<_>>().await?);
         Ok(())

@@ -79,7 +79,9 @@ async fn read_listed_copy(
     key: &str,
 ) -> Result<Option<Versioned<Manifest>>, ObjectError> {
     match read_record(store, key).await? {
-        None if store.list_unverified(key, None, None).await?.iterate_found_objects().count() > 0 => {
+        None if store.list_unverified(key, None, None).await?.iterate_found_objects().count()
+            > 0 =>
+        {
             read_required_record(store, key).await.map(Some)
         }
         copy => Ok(copy),

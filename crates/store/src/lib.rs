@@ -25,8 +25,8 @@ pub use self::backend::{
 pub use counting::{CountingStore, RequestCounts};
 pub use date_observer::{DateObserver, MAX_DATE_LAG};
 pub use health::Outage;
-pub use pacing::{PacingPolicy, UploadPacer};
 pub use listing::{CompleteListing, UnverifiedListing};
+pub use pacing::{PacingPolicy, UploadPacer};
 pub use reliable::{DamageEvidence, DecodedObject, PutOutcome, Store, StoreConfig, StoreError};
 #[cfg(feature = "s3")]
 pub use s3::{

@@ -41,4 +41,3 @@ pub(crate) enum EmptyPages {
     Verify,
     Trust,
 }
-

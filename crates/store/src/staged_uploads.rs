@@ -15,8 +15,10 @@ const MIN_RETENTION: Duration = Duration::from_secs(3600);
 pub(crate) async fn sweep_staged_uploads(runtime: &Runtime, store: &Store) {
     let mut previous_keys = BTreeSet::new();
     loop {
-        let objects = store.list_unverified(STAGED_UPLOADS_PREFIX, None, None).await.unwrap_or_default();
-        let keys = BTreeSet::from_iter(objects.iterate_found_objects().map(|object| object.key.clone()));
+        let objects =
+            store.list_unverified(STAGED_UPLOADS_PREFIX, None, None).await.unwrap_or_default();
+        let keys =
+            BTreeSet::from_iter(objects.iterate_found_objects().map(|object| object.key.clone()));
         for key in keys.intersection(&previous_keys) {
             if let Err(error) = delete_staged_upload(store, key).await {
                 tracing::warn!(%error, "cannot delete the staged upload {key}");

@@ -137,9 +137,10 @@ impl Client {
         volume_id: &str,
         query: &impl Serialize,
     ) -> Result<(), ApiError> {
-        let add_parameters =
-            |request: RequestBuilder| request.query(query).header(crate::VOLUME_ID_HEADER, volume_id);
-        self.send_with_retries(Method::DELETE, path, AgeProof::Omitted, add_parameters, read_json).await
+        let add_parameters = |request: RequestBuilder| {
+            request.query(query).header(crate::VOLUME_ID_HEADER, volume_id)
+        };
+        self.send_with_retries(Method::DELETE, path, None, add_parameters, read_json).await
     }
 
     /// Calls an endpoint that answers with lines of [`JobEvent`]. A retry starts the job again.

@@ -64,11 +64,13 @@ async fn list_free_slots(store: &Store, name: &str) -> Result<Vec<usize>, StoreE
         store.list_unverified(MEMBER_PREFIX, None, None)
     )?;
     let mut slots = vec![0; store.get_shard_count()];
-    let members = members.iterate_found_objects().filter_map(|object| parse_member_key(&object.key));
+    let members =
+        members.iterate_found_objects().filter_map(|object| parse_member_key(&object.key));
     for member in members.filter(|member| member.name != name) {
         slots[store.get_shard_index(&get_log_state_key(member.log))] += 1;
     }
-    let is_reserved = |key: String| reservations.iterate_found_objects().any(|object| object.key == key);
+    let is_reserved =
+        |key: String| reservations.iterate_found_objects().any(|object| object.key == key);
     for (shard_index, slot) in slots.iter_mut().enumerate() {
         while is_reserved(get_reservation_key(shard_index, *slot)) {
             *slot += 1;

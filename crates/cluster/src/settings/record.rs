@@ -78,7 +78,9 @@ async fn create_initial_record(
     // A server creates the record before its log, and before it raises the layout's version. So if
     // these reads see either change, the creation of this record fails, unless the first was lost.
     let format_version = read_layout_version(store).await?;
-    let list_logs = store.list_unverified(keys::LOGS_PREFIX, None, Some(keys::LOGS_PREFIX)).map_err(ObjectError::from);
+    let list_logs = store
+        .list_unverified(keys::LOGS_PREFIX, None, Some(keys::LOGS_PREFIX))
+        .map_err(ObjectError::from);
     let (logs, copy) = try_join(list_logs, read_stored_record(store, SETTINGS_COPY_KEY)).await?;
     let (has_copy, copy) = match copy {
         StoredRecord::Intact(copy) => (true, Some(copy)),

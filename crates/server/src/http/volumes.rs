@@ -5,13 +5,13 @@ use std::sync::Arc;
 use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::{Extension, Json};
-use snapdisk_format::VolumeId;
 use snapdisk_api::{
-    Access, ApiError, ErrorCode, VOLUME_ID_HEADER, CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest, ForkVolumeRequest,
-    Grant, MoveVolumeRequest, MoveVolumeResponse, Page, PageRequest, RequestId, ResetExportRequest,
-    ResizeVolumeRequest, RestoreVolumeRequest, RestoreVolumeResponse, UpdateVolumeRequest,
-    VolumeInfo, VolumeSummary,
+    Access, ApiError, CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest, ErrorCode,
+    ForkVolumeRequest, Grant, MoveVolumeRequest, MoveVolumeResponse, Page, PageRequest, RequestId,
+    ResetExportRequest, ResizeVolumeRequest, RestoreVolumeRequest, RestoreVolumeResponse,
+    UpdateVolumeRequest, VOLUME_ID_HEADER, VolumeInfo, VolumeSummary,
 };
+use snapdisk_format::VolumeId;
 use snapdisk_security::ServerCredentials;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;

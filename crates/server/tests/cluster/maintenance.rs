@@ -128,7 +128,10 @@ fn owned_and_ownerless_volumes_get_scheduled_snapshots_that_expire() {
                 server.volumes.list_snapshots(name, PageRequest::default()).await
             };
             let snapshots = cluster.nodes[1].call(list).await.unwrap().items;
-            assert!(snapshots.len() == 3 && snapshots.iter().all(|snapshot| snapshot.is_scheduled));
+            assert!(snapshots.iter().all(|snapshot| snapshot.is_scheduled));
+            // A fourth snapshot remains only if it had not reached the retention at the last run.
+            let times = Vec::from_iter(snapshots.iter().map(|it| it.created_at_unix_seconds));
+            assert!(times.len() == 3 || times.len() == 4 && times[3] - times[0] < 30, "{times:?}");
         }
     });
 }

@@ -194,7 +194,10 @@ impl Store {
         let prefix = key.rfind('/').map_or("", |index| &key[..=index]);
         let start_after = key.strip_suffix(|_| true);
         let objects = self.list_unverified(prefix, start_after, Some(key)).await?;
-        Ok(objects.iterate_found_objects().find(|object| object.key == key).map(|object| object.size_bytes))
+        Ok(objects
+            .iterate_found_objects()
+            .find(|object| object.key == key)
+            .map(|object| object.size_bytes))
     }
 
     /// The result has the shard of `key`, and ends with it, since a fault may depend on the path.

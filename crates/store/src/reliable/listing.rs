@@ -69,7 +69,8 @@ impl Store {
         assert!(known_key.starts_with(prefix) && start_after < Some(known_key));
         let mut failing_since = None;
         loop {
-            let objects = self.list_pages(prefix, start_after, last_key, EmptyPages::Verify).await?;
+            let objects =
+                self.list_pages(prefix, start_after, last_key, EmptyPages::Verify).await?;
             if has_reached(&objects, last_key)
                 || objects.iter().any(|object| object.key == known_key)
                 || self.get(known_key).await?.is_none()

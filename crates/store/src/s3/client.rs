@@ -326,7 +326,8 @@ impl StoreBackend for S3Store {
     ) -> Result<ListPage, RequestError> {
         follow_continuation_tokens(|token| async move {
             let continuation_token = token.as_deref();
-            let request = ListRequest { prefix, start_after, continuation_token, ..Default::default() };
+            let request =
+                ListRequest { prefix, start_after, continuation_token, ..Default::default() };
             self.list_shard(request).await
         })
         .await

@@ -9,8 +9,8 @@ use snapdisk_runtime::Runtime;
 
 use super::ShardClient;
 use super::StartupFailure::{self, Unsafe};
-use crate::staged_uploads::sweep_staged_uploads;
 use crate::listing::EmptyPages;
+use crate::staged_uploads::sweep_staged_uploads;
 use crate::{ETag, ListPage, Object, PutOutcome, Store, StoreBackend};
 
 pub(crate) const PROBES_PREFIX: &str = "store/probes/";

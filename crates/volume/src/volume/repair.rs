@@ -7,8 +7,8 @@ use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_log::{repair_owned_record, retry_write};
 use snapdisk_records::{
-    SwapOutcome, Versioned, advance_version_record, attempt_snapshot_copy, begin_replacement, find_record_damage,
-    have_equal_snapshots,
+    SwapOutcome, Versioned, advance_version_record, attempt_snapshot_copy, begin_replacement,
+    find_record_damage, have_equal_snapshots,
 };
 
 use super::{Volume, VolumeError};

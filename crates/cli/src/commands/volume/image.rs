@@ -156,7 +156,11 @@ async fn find_volume(api: &ApiClient, name: &str) -> Result<Option<VolumeInfo>, 
 }
 
 /// Succeeds if another import has replaced `staging`.
-async fn delete_staging_volume(api: &ApiClient, staging: &VolumeInfo, force: bool) -> Result<(), ApiError> {
+async fn delete_staging_volume(
+    api: &ApiClient,
+    staging: &VolumeInfo,
+    force: bool,
+) -> Result<(), ApiError> {
     let request = DeleteVolumeRequest { with_snapshots: true, force };
     match api.delete_volume_with_id(&staging.name, &staging.id, &request).await {
         Err(error) if error.code == ErrorCode::NotFound => Ok(()),
