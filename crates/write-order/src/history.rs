@@ -37,6 +37,7 @@ pub struct WriteHistory {
     latest: LastWrites,
     /// Saves most of the other searches.
     filter: Option<OverlapFilter>,
+    min_evidence_time: Instant,
 }
 
 /// A write history for the volume's next owner. Time in transit makes it look newer, which is safe.
@@ -88,6 +89,7 @@ impl WriteHistory {
             forgotten: ForgottenWrites::new(forgotten),
             latest: forgotten,
             filter: None,
+            min_evidence_time: Instant::default(),
         }
     }
 
@@ -101,6 +103,11 @@ impl WriteHistory {
             other_forgotten_age: now - forgotten.other_time,
             recent: self.recent.iter().map(summarize).collect(),
         }
+    }
+
+    /// Makes the evidence from before `now` outdated, since it can lack a newly detected clock stop.
+    pub fn expire_evidence(&mut self, now: Instant) {
+        self.min_evidence_time = self.min_evidence_time.max(now);
     }
 
     /// Allocates 32 KiB to shorten the searches. Call it once two connections write concurrently.
@@ -131,6 +138,10 @@ impl WriteOrder for WriteHistory {
         let mut later_writes = candidates.rev().take_while(|write| write.time >= since);
         self.forgotten.has_conflict(writer, range, since)
             || later_writes.any(|write| write.writer != writer && is_overlap(&write.range, range))
+    }
+
+    fn get_min_evidence_time(&self) -> Instant {
+        self.min_evidence_time
     }
 
     fn record_write(&mut self, writer: ConnectionId, range: Range<u64>, time: Instant) {

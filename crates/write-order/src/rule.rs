@@ -25,7 +25,8 @@ pub enum ConnectionStatus {
 pub struct WriteEvidence<P> {
     pub writer: ConnectionId,
     pub range: Range<u64>,
-    /// A time after the client sent the write. An accepted write is recorded with it.
+    /// A time after the client sent the write, and before the other fields were determined. An
+    /// accepted write is recorded with it.
     pub received_at: Instant,
     /// The client cannot have abandoned the write before this position, except by closing.
     pub resend_at: P,
@@ -54,8 +55,8 @@ pub enum WriteRefusal {
     /// The caller searches the unread input for DISC, and retries if it finds one.
     #[error("the client has closed the connection")]
     ConnectionClosed,
-    /// The caller checks the socket again, and retries.
-    #[error("another connection has written the range since the last check of the socket")]
+    /// The caller collects new evidence, and retries.
+    #[error("an overlapping write or a clock stop has followed the collection of the evidence")]
     EvidenceOutdated,
     /// The caller asks the forwarder, and retries.
     #[error("another connection has written the range since the forwarder's last confirmation")]
@@ -73,6 +74,11 @@ pub trait WriteOrder {
     /// Reports whether a connection other than `writer` may have written to `range` at or after `since`.
     fn has_conflict(&self, writer: ConnectionId, range: &Range<u64>, since: Self::Position)
     -> bool;
+
+    /// Evidence whose `received_at` precedes the result is outdated.
+    fn get_min_evidence_time(&self) -> Instant {
+        Instant::default()
+    }
 
     /// Adds a write without any check.
     fn record_write(&mut self, writer: ConnectionId, range: Range<u64>, time: Instant);
@@ -92,6 +98,9 @@ pub trait WriteOrder {
             _ if !has_conflict(evidence.open_at) => {}
             ConnectionStatus::Disconnected => return Err(WriteRefusal::Superseded),
             ConnectionStatus::Open => return Err(WriteRefusal::EvidenceOutdated),
+        }
+        if evidence.received_at < self.get_min_evidence_time() {
+            return Err(WriteRefusal::EvidenceOutdated);
         }
         if evidence.confirmed_at.is_some_and(has_conflict) {
             return Err(WriteRefusal::Unconfirmed);
@@ -169,6 +178,15 @@ mod tests {
             assert_eq!(submit_write(evidence.clone()), Err(expected));
             assert_eq!(submit_write(WriteEvidence { range: 100..200, ..evidence }), Ok(()));
         }
+    }
+
+    #[test]
+    fn expired_evidence_must_be_collected_again() {
+        let mut history = WriteHistory::new(BEFORE);
+        history.expire_evidence(AFTER);
+        let expired = WriteEvidence { received_at: BEFORE, ..create_evidence() };
+        assert_eq!(history.try_record_write(&expired), Err(WriteRefusal::EvidenceOutdated));
+        assert_eq!(history.try_record_write(&create_evidence()), Ok(()));
     }
 
     #[test]

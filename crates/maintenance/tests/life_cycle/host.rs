@@ -325,7 +325,7 @@ pub async fn write_block(session: &Session, block: usize, value: u8) {
     let permit = session.reserve_buffer(BLOCK_SIZE as u32).await.unwrap();
     let data = WriteData::Bytes(Bytes::from(vec![value; BLOCK_SIZE]), permit);
     let write = Write { offset: (block * BLOCK_SIZE) as u64, data, gateway_position: None };
-    session.apply_write(write, &|| true).await.unwrap();
+    session.apply_write(write).await.unwrap();
 }
 
 pub async fn close_session(session: Session) {

@@ -288,20 +288,21 @@ impl Export {
         }
     }
 
-    /// Applies `write` if `precondition` holds under the volume's lock.
-    pub async fn apply_write(
-        &self,
-        write: Write,
-        precondition: &(dyn Fn() -> bool + Sync),
-    ) -> Result<WriteSequence, VolumeError> {
+    /// Applies a gateway's `write`.
+    pub async fn apply_write(&self, write: Write) -> Result<WriteSequence, VolumeError> {
         let payload_length = match &write.data {
             WriteData::Bytes(payload, _) => payload.len() as u64,
             WriteData::Zeros(_) | WriteData::ReservedZeros(..) => 0,
         };
-        let sequence = self.get_writable_session().apply_write(write, precondition).await?;
+        let sequence = self.get_writable_session().apply_write(write).await?;
+        self.count_write(payload_length);
+        Ok(sequence)
+    }
+
+    /// Adds an applied write to the metrics.
+    pub fn count_write(&self, payload_length: u64) {
         self.resources.metrics.write_count.inc();
         self.resources.metrics.written_bytes.inc_by(payload_length);
-        Ok(sequence)
     }
 
     /// Makes all applied writes durable.
@@ -379,7 +380,7 @@ impl Export {
         query.offset.saturating_add(query.length.into()) > self.get_size_bytes()
     }
 
-    fn get_writable_session(&self) -> &Session {
+    pub fn get_writable_session(&self) -> &Session {
         self.get_session().expect("the caller refuses writes to a snapshot")
     }
 

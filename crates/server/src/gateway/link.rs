@@ -460,7 +460,7 @@ impl Receiver<'_> {
             let number =
                 write.gateway_position.expect("a gateway numbers every write").write_number;
             // The number rules out an abandoned write, so there is no precondition.
-            self.link.export.apply_write(write, &|| true).await.map_err(|error| match error {
+            self.link.export.apply_write(write).await.map_err(|error| match error {
                 VolumeError::Object(error) if error.is_damage() => {
                     Stop::WriteFailed { number, cause: error.to_string() }
                 }

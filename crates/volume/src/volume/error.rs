@@ -33,8 +33,6 @@ pub enum VolumeError {
     OutOfRange { offset: u64, length: u64, size_bytes: u64 },
     #[error("expected gateway write {expected}, received {received:?}")]
     WriteNumberGap { expected: u64, received: Option<u64> },
-    #[error("the client has abandoned the write")]
-    Abandoned,
     #[error(transparent)]
     WriteRefused(#[from] WriteRefusal),
     #[error(transparent)]

@@ -45,7 +45,7 @@ pub use self::session::{GatewayProgress, Session, SessionKind};
 pub use self::state::GatewayAbsence;
 pub(crate) use self::state::MAX_GENERATION_AGE;
 use self::state::{State, StateCell};
-pub use self::write::{Write, WriteData};
+pub use self::write::{OrderCheck, PreparedWrite, Write, WriteData};
 use crate::context::{Context, Counter, PendingVersion};
 
 /// One epoch of a volume. Once it has ended, every call fails.

@@ -276,7 +276,7 @@ impl Session {
     }
 
     /// Returns `None` while this session's requests have to wait.
-    fn check_access(&self, state: &State) -> Option<Result<(), VolumeError>> {
+    pub(super) fn check_access(&self, state: &State) -> Option<Result<(), VolumeError>> {
         let result = state.check_serving()?.and_then(|()| self.check_validity(state));
         (result.is_err() || !self.must_wait_for_replay(state)).then_some(result)
     }

@@ -4,8 +4,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use snapdisk_format::manifest::GatewayPosition;
 use snapdisk_format::{BLOCK_SIZE, BlockIndex, WriteSequence};
+use snapdisk_runtime::Instant;
+use snapdisk_write_order::{WriteEvidence, WriteHistory, WriteOrder};
 
 use super::batch::{Payload, intersect_ranges};
 use super::read::ReadPlan;
@@ -46,6 +49,41 @@ pub enum WriteData {
     Zeros(u64),
     /// Like `Zeros`, with a permit from [`Session::reserve_zeros`].
     ReservedZeros(u64, BufferPermit),
+}
+
+/// A write that has its share of the write buffer. Dropping it before it is applied has no effect.
+pub struct PreparedWrite {
+    offset: u64,
+    length: u64,
+    /// `None` for zeros.
+    bytes: Option<Bytes>,
+    gateway_position: Option<GatewayPosition>,
+    /// `None` once the write has been applied.
+    permit: Option<BufferPermit>,
+    partial_blocks: Vec<BlockIndex>,
+    /// Partial blocks are merged without the volume's lock, and again if they have changed meanwhile.
+    merged_blocks: Vec<MergedBlock>,
+}
+
+impl PreparedWrite {
+    pub fn get_payload_length(&self) -> u64 {
+        if self.bytes.is_some() { self.length } else { 0 }
+    }
+
+    fn get_range(&self) -> Range<u64> {
+        self.offset..self.offset.saturating_add(self.length)
+    }
+
+    fn is_merged(&self, state: &State) -> bool {
+        self.merged_blocks.len() == self.partial_blocks.len()
+            && self.merged_blocks.iter().all(|block| block.is_current(state))
+    }
+}
+
+/// The arguments of [`WriteOrder::try_record_write`], which the volume calls under its lock.
+pub struct OrderCheck<'a> {
+    pub history: &'a Mutex<WriteHistory>,
+    pub evidence: WriteEvidence<Instant>,
 }
 
 /// A block that a write covers in part, merged with its previous content.
@@ -121,15 +159,20 @@ impl Session {
         self.reserve_buffer(if is_aligned { 0 } else { 2 * BLOCK_SIZE as u32 }).await
     }
 
-    /// Assigns the next write sequence to `write` and makes it readable.
-    ///
-    /// `precondition` runs under the volume's lock just before that, and can reject the write. A
+    /// Assigns the next write sequence to `write` and makes it readable, without an [`OrderCheck`]. A
     /// write that fails or is cancelled has no effect.
-    pub async fn apply_write(
-        &self,
-        write: Write,
-        precondition: &(dyn Fn() -> bool + Sync),
-    ) -> Result<WriteSequence, VolumeError> {
+    pub async fn apply_write(&self, write: Write) -> Result<WriteSequence, VolumeError> {
+        let mut write = self.prepare_write(write).await?;
+        loop {
+            if let Some(sequence) = self.try_apply_write(&mut write, None)? {
+                return Ok(sequence);
+            }
+            self.wait_until_applicable(&mut write).await?;
+        }
+    }
+
+    /// Waits until `write` has its share of the write buffer.
+    pub async fn prepare_write(&self, write: Write) -> Result<PreparedWrite, VolumeError> {
         let Write { offset, data, gateway_position } = write;
         let (bytes, length, permit) = match data {
             WriteData::Bytes(bytes, permit) => (Some(bytes.clone()), bytes.len() as u64, permit),
@@ -146,60 +189,88 @@ impl Session {
                 (None, length, permit)
             }
         };
-        let range = offset..offset.saturating_add(length);
-        let mut permit = Some(permit);
-        // Partial blocks are merged without the lock, and again if they have changed meanwhile.
-        let mut merged_blocks: Vec<MergedBlock> = Vec::new();
-        let partial_blocks = list_partial_blocks(&range);
-        loop {
-            let try_apply = |state: &mut State| {
-                state.check_range(offset, length)?;
-                self.check_writer(state, gateway_position)?;
-                let is_current = |block: &MergedBlock| block.is_current(state);
-                if merged_blocks.len() < partial_blocks.len()
-                    || !merged_blocks.iter().all(is_current)
-                {
-                    return Ok(None);
-                }
-                let permit =
-                    permit.take().filter(|_| precondition()).ok_or(VolumeError::Abandoned)?;
-                let payloads = iterate_payloads(&range, bytes.as_ref(), &merged_blocks);
-                state.append_write(payloads, if bytes.is_some() { length } else { 0 }, permit);
-                state.set_gateway_position(gateway_position);
-                self.count_as_writer(state);
-                state.connections.record_write(self.connection_id);
-                Ok(Some(state.get_applied_position().sequence))
-            };
-            if let Some(sequence) = self.update_when_serving(try_apply).await? {
-                return Ok(sequence);
+        Ok(PreparedWrite {
+            offset,
+            length,
+            bytes,
+            gateway_position,
+            permit: Some(permit),
+            partial_blocks: list_partial_blocks(&(offset..offset.saturating_add(length))),
+            merged_blocks: Vec::new(),
+        })
+    }
+
+    /// Applies `write` without waiting, so that the evidence of `order_check` is still current. After
+    /// `None`, call [`Self::wait_until_applicable`] and retry. After an error, `write` is unchanged.
+    pub fn try_apply_write(
+        &self,
+        write: &mut PreparedWrite,
+        order_check: Option<OrderCheck<'_>>,
+    ) -> Result<Option<WriteSequence>, VolumeError> {
+        self.volume.0.state.update(|state| {
+            if self.check_access(state).transpose()?.is_none() {
+                return Ok(None);
             }
-            let (is_contended, range, bytes) =
-                (!merged_blocks.is_empty(), &range, bytes.as_deref());
-            // Otherwise an uncached read of one block could outlast each rewrite of the other.
-            if is_contended {
-                self.volume.0.state.read(|state| merged_blocks.retain(|it| it.is_current(state)));
+            if !self.is_applicable(state, write)? {
+                return Ok(None);
             }
-            let unmerged_blocks = (partial_blocks.iter())
-                .filter(|&&index| merged_blocks.iter().all(|block| block.index != index));
-            let merges = unmerged_blocks.map(|&index| async move {
-                loop {
-                    tokio::select! {
-                        biased;
-                        result = self.merge_block(index, range, bytes) => return result,
-                        // An uncached read can outlast each rewrite. Right after one, the block is in memory.
-                        () = self.wait_for_block_change(index), if is_contended => {}
-                    }
-                }
-            });
-            let new_blocks = tokio::select! {
-                biased;
-                result = futures::future::try_join_all(merges) => result?,
-                // The connection reads nothing meanwhile, so only this tells it of a fence.
-                error = self.wait_until_ended() => return Err(error),
-            };
-            merged_blocks.extend(new_blocks);
-            merged_blocks.sort_unstable_by_key(|block| block.index);
+            if let Some(OrderCheck { history, evidence }) = order_check {
+                history.lock().try_record_write(&evidence)?;
+            }
+            let permit = write.permit.take().expect("the caller applies a write only once");
+            let range = write.get_range();
+            let payloads = iterate_payloads(&range, write.bytes.as_ref(), &write.merged_blocks);
+            state.append_write(payloads, write.get_payload_length(), permit);
+            state.set_gateway_position(write.gateway_position);
+            self.count_as_writer(state);
+            state.connections.record_write(self.connection_id);
+            Ok(Some(state.get_applied_position().sequence))
+        })
+    }
+
+    /// Returns false if `write` needs a merge first, and an error if it is invalid.
+    fn is_applicable(&self, state: &State, write: &PreparedWrite) -> Result<bool, VolumeError> {
+        state.check_range(write.offset, write.length)?;
+        self.check_writer(state, write.gateway_position)?;
+        Ok(write.is_merged(state))
+    }
+
+    /// Waits until the volume serves this session, and merges the partial blocks of `write`.
+    pub async fn wait_until_applicable(
+        &self,
+        write: &mut PreparedWrite,
+    ) -> Result<(), VolumeError> {
+        if self.read_when_serving(|state| self.is_applicable(state, write)).await? {
+            return Ok(());
         }
+        let range = &write.get_range();
+        let PreparedWrite { bytes, partial_blocks, merged_blocks, .. } = write;
+        let (is_contended, bytes) = (!merged_blocks.is_empty(), bytes.as_deref());
+        // Otherwise an uncached read of one block could outlast each rewrite of the other.
+        if is_contended {
+            self.volume.0.state.read(|state| merged_blocks.retain(|it| it.is_current(state)));
+        }
+        let unmerged_blocks = (partial_blocks.iter())
+            .filter(|&&index| merged_blocks.iter().all(|block| block.index != index));
+        let merges = unmerged_blocks.map(|&index| async move {
+            loop {
+                tokio::select! {
+                    biased;
+                    result = self.merge_block(index, range, bytes) => return result,
+                    // An uncached read can outlast each rewrite. Right after one, the block is in memory.
+                    () = self.wait_for_block_change(index), if is_contended => {}
+                }
+            }
+        });
+        let new_blocks = tokio::select! {
+            biased;
+            result = futures::future::try_join_all(merges) => result?,
+            // The connection reads nothing meanwhile, so only this tells it of a fence.
+            error = self.wait_until_ended() => return Err(error),
+        };
+        merged_blocks.extend(new_blocks);
+        merged_blocks.sort_unstable_by_key(|block| block.index);
+        Ok(())
     }
 
     async fn wait_for_block_change(&self, index: BlockIndex) {

@@ -138,7 +138,7 @@ pub async fn try_write(
             let write_hash = Some(WriteHash(write_number));
             GatewayPosition { write_number, write_hash, ..attachment.position }
         });
-    session.apply_write(Write { offset, data, gateway_position }, &|| true).await
+    session.apply_write(Write { offset, data, gateway_position }).await
 }
 
 pub async fn write_block(session: &Session, block: u64, value: u8) {

@@ -64,7 +64,7 @@ fn damaged_map_holds_no_log_and_loses_no_write() {
 
         let (second, session) = fixture.take_over(&first).await;
         let zeros = Write { offset: 4096, data: WriteData::Zeros(4096), gateway_position: None };
-        session.apply_write(zeros, &|| true).await.unwrap();
+        session.apply_write(zeros).await.unwrap();
         session.flush().await.unwrap();
         try_write(&session, 100 * 4096, 2 << 20, 4, None).await.unwrap();
         for value in [5, 6] {

@@ -59,7 +59,7 @@ fn full_buffer_starts_the_write_back_of_a_write_that_was_still_arriving() {
             fixture.runtime.sleep(LATENCY).await;
             let data = WriteData::Bytes(Bytes::from(vec![1; 64 << 10]), permit);
             let write = Write { offset: 0, data, gateway_position: None };
-            session.apply_write(write, &|| true).await.unwrap();
+            session.apply_write(write).await.unwrap();
         };
         let wait = fixture.runtime.timeout(LATENCY * 3, write_block(&session, 0, 2));
         futures::join!(apply_late, wait).1.unwrap();

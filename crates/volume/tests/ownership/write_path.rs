@@ -104,7 +104,7 @@ fn unaligned_zeros_keep_their_neighbours_and_unmap_whole_blocks() {
         let session = fixture.start_server("a").await.open_session(VOLUME, PLAIN).await;
         try_write(&session, 0, 3 * 4096, 1, None).await.unwrap();
         let write = Write { offset: 100, data: WriteData::Zeros(2 * 4096), gateway_position: None };
-        session.apply_write(write, &|| true).await.unwrap();
+        session.apply_write(write).await.unwrap();
         let expected = [vec![1; 100], vec![0; 2 * 4096], vec![1; 4096 - 100]].concat();
         assert_eq!(read_range(&session, 0, 3 * 4096).await.unwrap(), expected);
         assert_eq!(
@@ -200,7 +200,7 @@ fn sparse_writer_checkpoints_before_a_busy_one_evicts_its_log_entries() {
             let permit = busy.reserve_buffer(payload.len() as u32).await.unwrap();
             let data = WriteData::Bytes(payload.clone(), permit);
             let write = Write { offset: 0, data, gateway_position: None };
-            busy.apply_write(write, &|| true).await.unwrap();
+            busy.apply_write(write).await.unwrap();
             busy.flush().await.unwrap();
         }
         assert_eq!(sparse.get_volume().get_manifest().covered_sequence, sequence);

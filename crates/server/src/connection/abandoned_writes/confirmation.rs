@@ -101,7 +101,7 @@ impl ForwardingGuard {
     /// Reports whether the client has closed, and is not known to have sent DISC.
     pub fn is_write_abandoned(&self, now: Instant) -> bool {
         let detector = self.monitor.get_close_detector();
-        !detector.has_pending_disconnect() && detector.is_closed(now, |_| false)
+        !detector.has_pending_disconnect() && detector.is_closed(now, false)
     }
 }
 

@@ -14,7 +14,7 @@ use snapdisk_format::manifest::{Durability, Incarnation, Manifest};
 use snapdisk_nbd::{Command, Request};
 use snapdisk_runtime::{Instant, Runtime, Task};
 use snapdisk_volume::BufferPermit;
-use snapdisk_volume::volume::{Reply, Volume, VolumeError, Write, WriteData};
+use snapdisk_volume::volume::{OrderCheck, Reply, Volume, VolumeError, Write, WriteData};
 use snapdisk_write_order::{
     ConnectionStatus, WriteEvidence, WriteHistory, WriteOrder, WriteRefusal,
 };
@@ -30,6 +30,9 @@ use crate::export::{Export, Reservation};
 
 /// The time in which a proxy passes on a close that has been waiting behind its last bytes.
 const PROXY_CLOSE_DELAY: Duration = Duration::from_millis(25);
+
+/// After this many attempts with outdated evidence, a write makes other writes to its range wait.
+const MAX_UNHELD_ATTEMPT_COUNT: u32 = 8;
 
 /// Creates the guards of one server's connections.
 pub(in crate::connection) struct AbandonedWriteFilter {
@@ -159,11 +162,15 @@ impl AcknowledgementBarrier {
         resend_time: Instant,
     ) -> Result<(), VolumeError> {
         let time = self.filter.correct_resend_time(&self.monitor, self.opened_at, resend_time);
-        if time < resend_time
-            && self.order.history.lock().has_conflict(self.connection, &get_range(request), time)
-        {
+        if time >= resend_time {
+            return Ok(());
+        }
+        let mut history = self.order.history.lock();
+        // Otherwise a write whose evidence lacks the stop could still follow the acknowledgement.
+        history.expire_evidence(self.filter.runtime.now());
+        if history.has_conflict(self.connection, &get_range(request), time) {
             self.filter.runtime.mark_coverage("acknowledgement_refused_after_clock_stop");
-            return Err(VolumeError::Abandoned);
+            return Err(WriteRefusal::Superseded.into());
         }
         Ok(())
     }
@@ -324,32 +331,20 @@ impl WriteGuard {
                 }),
                 None => None,
             };
-            let failure = Mutex::new(None);
-            let precondition = || {
-                let result = self.record_write(&range, pending.resend_time, confirmed_until);
-                result.inspect_err(|&cause| *failure.lock() = Some(cause)).is_ok()
-            };
             let write = Write { offset, data, gateway_position: None };
-            let result = self.wait_as_writer(export.apply_write(write, &precondition)).await;
-            match failure.into_inner() {
-                None => {
-                    let sequence = result?;
-                    if let Some(session) = export.get_session()
-                        && self.has_become_sole_writer(pending.resend_time)
-                    {
-                        session.mark_as_sole_writer(sequence);
-                    }
-                    return Ok(Some(sequence));
-                }
-                Some(WriteRefusal::ConnectionClosed) => return Ok(None),
-                Some(WriteRefusal::EvidenceOutdated) => {}
-                Some(WriteRefusal::Superseded | WriteRefusal::OtherWriter) => {
-                    return Err(self.refuse_write());
-                }
-                Some(WriteRefusal::Unconfirmed) => {
+            let submit = self.submit_write(export, write, pending, confirmed_until);
+            let refusal = match self.wait_as_writer(submit).await {
+                Err(VolumeError::WriteRefused(refusal)) => refusal,
+                result => return result.map(Some),
+            };
+            match refusal {
+                WriteRefusal::ConnectionClosed => return Ok(None),
+                WriteRefusal::Superseded => return Err(self.refuse_write()),
+                WriteRefusal::OtherWriter => return Err(refusal.into()),
+                WriteRefusal::Unconfirmed | WriteRefusal::EvidenceOutdated => {
                     hold.get_or_insert_with(create_hold);
                 }
-                Some(WriteRefusal::ClockUnchecked) => {
+                WriteRefusal::ClockUnchecked => {
                     let hold = hold.get_or_insert_with(create_hold);
                     hold.set_waiting_for_date(true);
                     self.wait_as_writer(Box::pin(
@@ -451,22 +446,56 @@ impl WriteGuard {
         }
     }
 
-    /// Runs under the volume's lock, just before the write is applied.
-    fn record_write(
+    /// Passes `write` to the volume, with new evidence after each wait.
+    async fn submit_write(
         &self,
-        range: &Range<u64>,
-        resend_time: Instant,
+        export: &Export,
+        write: Write,
+        pending: &PendingRequest,
         confirmed_until: Option<Instant>,
-    ) -> Result<(), WriteRefusal> {
+    ) -> Result<WriteSequence, VolumeError> {
+        let session = export.get_writable_session();
+        let mut write = session.prepare_write(write).await?;
+        let mut attempt_count = 1;
+        let sequence = loop {
+            let evidence = self.collect_evidence(pending, confirmed_until);
+            let order_check = OrderCheck { history: &self.order.history, evidence };
+            match session.try_apply_write(&mut write, Some(order_check)) {
+                Ok(Some(sequence)) => break sequence,
+                Ok(None) => session.wait_until_applicable(&mut write).await?,
+                Err(VolumeError::WriteRefused(WriteRefusal::EvidenceOutdated))
+                    if attempt_count < MAX_UNHELD_ATTEMPT_COUNT =>
+                {
+                    attempt_count += 1
+                }
+                Err(error) => return Err(error),
+            }
+        };
+        export.count_write(write.get_payload_length());
+        if self.has_become_sole_writer(pending.resend_time) {
+            session.mark_as_sole_writer(sequence);
+        }
+        Ok(sequence)
+    }
+
+    fn collect_evidence(
+        &self,
+        pending: &PendingRequest,
+        confirmed_until: Option<Instant>,
+    ) -> WriteEvidence<Instant> {
+        let (now, range) = (self.filter.runtime.now(), get_range(&pending.request));
         // In this order, so that the correction includes the stops before `checked_at`.
-        let checked_at = self.get_clock_check_time(resend_time);
-        let resend_time = self.correct_resend_time(resend_time);
-        let mut history = self.order.history.lock();
-        let now = self.filter.runtime.now();
+        let checked_at = self.get_clock_check_time(pending.resend_time);
+        let resend_time = self.correct_resend_time(pending.resend_time);
         let detector = self.monitor.get_close_detector();
-        let is_closed = detector.is_closed(now, |since| self.has_conflict(&history, range, since));
+        let history = self.order.history.lock();
+        let end_time = history.get_end_time();
+        let is_probe_outdated = self.has_conflict(&history, &range, detector.get_open_time());
+        drop(history);
+        // The probe follows the read of `end_time`, so an open connection was open after those writes.
+        let is_closed = detector.is_closed(now, is_probe_outdated);
         let (status, open_at) = match is_closed {
-            false => (ConnectionStatus::Open, history.get_end_time()),
+            false => (ConnectionStatus::Open, end_time),
             true if detector.has_pending_disconnect() => {
                 // The history's times before `opened_at` are ages on another clock, and this one may
                 // have stopped since the connection was last open.
@@ -477,16 +506,16 @@ impl WriteGuard {
             true => (ConnectionStatus::Closed, Instant::default()),
         };
         let skip_earlier_writes = |time: Instant| time.max(self.start_time);
-        history.try_record_write(&WriteEvidence {
+        WriteEvidence {
             writer: self.connection,
-            range: range.clone(),
+            range,
             received_at: now,
             resend_at: skip_earlier_writes(resend_time),
             status,
             open_at: skip_earlier_writes(open_at),
             confirmed_at: confirmed_until.map(skip_earlier_writes),
             clock_checked_at: checked_at.map(skip_earlier_writes),
-        })
+        }
     }
 
     /// Returns `None` if a write with `resend_time` must not wait for the store's date. Such waits
@@ -504,7 +533,7 @@ impl WriteGuard {
 
     fn refuse_write(&self) -> VolumeError {
         self.filter.runtime.mark_coverage("abandoned_write_refused");
-        VolumeError::Abandoned
+        WriteRefusal::Superseded.into()
     }
 
     async fn wait_as_writer<T>(&self, future: impl Future<Output = T>) -> T {

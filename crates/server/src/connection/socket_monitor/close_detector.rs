@@ -38,11 +38,9 @@ impl CloseDetector {
         is_closed
     }
 
-    /// Like [`Self::probe_close`], but an earlier probe is reused if it is recent, and
-    /// `is_outdated` does not hold for its time.
-    pub fn is_closed(&self, now: Instant, is_outdated: impl FnOnce(Instant) -> bool) -> bool {
-        let open_at = self.get_open_time();
-        (now - open_at >= PROBE_INTERVAL || is_outdated(open_at)) && self.probe_close(now)
+    /// Like [`Self::probe_close`], but an earlier probe is reused if it is recent, unless `is_outdated`.
+    pub fn is_closed(&self, now: Instant, is_outdated: bool) -> bool {
+        (now - self.get_open_time() >= PROBE_INTERVAL || is_outdated) && self.probe_close(now)
     }
 
     pub fn get_open_time(&self) -> Instant {
