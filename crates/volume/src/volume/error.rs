@@ -33,6 +33,8 @@ pub enum VolumeError {
     OutOfRange { offset: u64, length: u64, size_bytes: u64 },
     #[error("expected gateway write {expected}, received {received:?}")]
     WriteNumberGap { expected: u64, received: Option<u64> },
+    #[error("the volume is single-writer, which this gateway cannot enforce")]
+    SingleWriterUnsupported,
     #[error(transparent)]
     WriteRefused(#[from] WriteRefusal),
     #[error(transparent)]

@@ -300,6 +300,13 @@ impl Session {
                 Err(VolumeError::Attached { holder: attachment.holder.clone() })
             }
             (SessionKind::Gateway { .. }, _) => {
+                // Only a gateway of format version 3 sends no hash. It cannot attach a single-writer
+                // volume, but can resume the attachment of a newer program.
+                if state.get_manifest().settings.is_single_writer
+                    && position.is_some_and(|position| position.write_hash.is_none())
+                {
+                    return Err(VolumeError::SingleWriterUnsupported);
+                }
                 let applied = state.get_applied_position().gateway;
                 let expected = applied.map_or(0, |position| position.write_number) + 1;
                 match position.map(|position| position.write_number) {

@@ -229,6 +229,18 @@ fn format_is_activated_when_the_process_of_the_last_old_server_has_ended() {
 }
 
 #[test]
+fn single_writer_setting_is_refused_until_the_activation() {
+    run_configured_cluster(0, configure_server, async |cluster| {
+        let _old_server = start_old_server(cluster).await;
+        add_node(cluster, 0).await;
+        create_volume(cluster, "v0").await;
+        let result = crate::single_writer::set_single_writer(cluster, "v0", true).await;
+        assert_eq!(result, Err(ErrorCode::FailedPrecondition));
+        assert!(!cluster.read_manifest("v0").await.settings.is_single_writer);
+    });
+}
+
+#[test]
 fn unreachable_old_server_delays_the_activation_only_until_a_timeout() {
     run_configured_cluster(0, configure_server, async |cluster| {
         let old_server = start_old_server(cluster).await;

@@ -97,6 +97,9 @@ fn verify_bucket(bucket: &Bucket, version: u16) {
         verify_sector_sizes(bucket);
         verify_snapshot_leases(bucket);
     }
+    if version >= 4 {
+        assert!(bucket.find_manifest("single-writer").settings.is_single_writer);
+    }
 }
 
 fn verify_sector_sizes(bucket: &Bucket) {

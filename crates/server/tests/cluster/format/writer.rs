@@ -47,6 +47,7 @@ pub fn write_bucket() -> Bucket {
         write_base_volume(cluster).await;
         write_tail(cluster).await;
         write_sector_sizes(cluster).await;
+        write_single_writer_volume(cluster).await;
         write_snapshot_leases(cluster).await;
         write_log_and_crash(cluster).await;
         bucket.replace(Some(Bucket::download(cluster).await));
@@ -140,6 +141,11 @@ async fn write_sector_sizes(cluster: &Cluster) {
     create_snapshot(cluster, name, "first").await;
     gateway.record_sector_size(volume_record).await.unwrap();
     gateway.detach().await.unwrap();
+}
+
+async fn write_single_writer_volume(cluster: &Cluster) {
+    cluster.create_volume("single-writer").await;
+    crate::single_writer::set_single_writer(cluster, "single-writer", true).await.unwrap();
 }
 
 async fn write_snapshot_leases(cluster: &Cluster) {

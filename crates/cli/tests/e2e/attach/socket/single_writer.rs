@@ -5,8 +5,8 @@ use std::process::Command;
 use serde_json::Value;
 use snapdisk_nbd::Client;
 
-use super::{attach_volume, create_chunk, expect_chunk, start_cluster, write_chunk};
-use crate::harness::{get_repository, run_command};
+use super::{Attachment, attach_volume, create_chunk, expect_chunk, start_cluster, write_chunk};
+use crate::harness::{Cluster, Process, get_repository, run_command};
 
 async fn run_tool(program: &str, arguments: &[&str]) -> String {
     let mut command = Command::new(program);
@@ -24,10 +24,7 @@ async fn use_independent_clients(uri: &str) {
 }
 
 async fn expect_refusal(client: &Client) {
-    assert!(
-        client.write(0, create_chunk(0xff)).await.is_err(),
-        "an outdated connection has written"
-    );
+    assert!(client.write(0, create_chunk(0xff)).await.is_err(), "the write was acknowledged");
 }
 
 #[tokio::test]
@@ -60,14 +57,30 @@ async fn single_writer_rule_survives_a_reload_and_a_resume() {
     expect_chunk(&writer, 0, 0).await;
 }
 
-#[tokio::test]
-async fn gateway_of_the_previous_release_cannot_attach_a_single_writer_volume() {
-    let cluster = start_cluster(1, "").await;
-    cluster.run_cli("volume set work --single-writer true").await.expect_success();
-    let current = cluster.create_command(&["attach", "work", "--socket", "s"]);
+fn create_previous_release_command(cluster: &Cluster) -> Command {
+    let current =
+        cluster.create_command(&["attach", "work", "--socket", "s", "--stall-timeout", "5s"]);
     let mut command =
         Command::new(get_repository().join("target/test-tools/bin/snapdisk-format-3"));
     command.args(current.get_args()).current_dir(cluster.get_directory()).env_clear();
     command.envs(current.get_envs().filter_map(|(name, value)| Some((name, value?))));
-    run_command(command).await.expect_failure("this gateway cannot enforce");
+    command
+}
+
+#[tokio::test]
+async fn gateway_of_the_previous_release_cannot_write_to_a_single_writer_volume() {
+    let cluster = start_cluster(1, "").await;
+    cluster.run_cli("volume set work --single-writer true").await.expect_success();
+    run_command(create_previous_release_command(&cluster))
+        .await
+        .expect_failure("this gateway cannot enforce");
+
+    let mut attachment = attach_volume(&cluster, "work --socket s").await;
+    attachment.process.kill();
+    attachment.process.wait_for_exit().await;
+    let mut process = Process::spawn("gateway", create_previous_release_command(&cluster));
+    process.wait_for_line("nbd+unix").await;
+    let mut resumed = Attachment { process, uri: attachment.uri };
+    expect_refusal(&resumed.connect_client().await).await;
+    resumed.expect_failure("this gateway cannot enforce").await;
 }
