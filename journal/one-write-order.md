@@ -41,9 +41,7 @@ The simulator's trace hash covers the time of every poll of every task. So equal
 |---|---|
 | `WriteOrder` | 80 of 80 |
 | `ClockMonitor` | 200 of 200 |
-| Evidence | @HASH@ |
-
-@PERF@
+| Evidence | 200 of 200 |
 
 ## Two latency cliffs that remain
 
