@@ -51,12 +51,12 @@ impl ClientOptions {
     }
 
     pub fn create_client(&self) -> Result<Client> {
-        self.get_cluster_access().create_client()
+        Ok(self.get_cluster_access().create_client()?)
     }
 
     /// Returns the network for connections to the servers' NBD addresses.
     pub fn create_network(&self) -> Result<Arc<dyn Network>> {
-        self.get_cluster_access().create_network()
+        Ok(self.get_cluster_access().create_network()?)
     }
 
     /// Prints `value` as JSON or, without `--json`, as `format_text` renders it.

@@ -13,7 +13,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::Parser;
-use snapdisk_host::attach::{AttachedByOtherBoot, ClusterUnavailable};
+use snapdisk_host::HostError;
 
 use crate::commands::Cli;
 
@@ -29,7 +29,7 @@ fn main() -> ExitCode {
         Err(error) if error.is::<output::OutputClosed>() => ExitCode::SUCCESS,
         Err(error) => {
             let _ = writeln!(io::stderr(), "error: {error:#}");
-            if error.is::<ClusterUnavailable>() || error.is::<AttachedByOtherBoot>() {
+            if error.downcast_ref().is_some_and(HostError::is_retryable) {
                 RETRY_EXIT_CODE.into()
             } else {
                 ExitCode::FAILURE

@@ -4,11 +4,12 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::Result;
 use snapdisk_api::client::{Client, ClientConfig};
 use snapdisk_runtime::Network;
 use snapdisk_runtime::system::SystemNetwork;
 use snapdisk_security::{TlsNetwork, load_api_credentials};
+
+use crate::error::Result;
 
 #[derive(Clone)]
 pub struct ClusterAccess {

@@ -3,12 +3,12 @@
 use std::path::{Path, PathBuf};
 use std::{fmt, fs, io};
 
-use anyhow::{Context, Result};
 use serde::Serialize;
 use snapdisk_attach::kernel::{ConnectedDevice, DevicePath, Driver, list_connected_devices};
 use snapdisk_format::AttachmentId;
 use snapdisk_protocol::gateway::Export;
 
+use crate::error::{HostError, IoContext, Result};
 use crate::namespace::is_in_host_pid_namespace;
 use crate::record::RecordDirectory;
 use crate::socket_file::remove_stale_socket;
@@ -88,12 +88,14 @@ impl Inventory {
         let mut devices = list_connected_devices();
         let mut entries = Vec::new();
         let path = self.records.get_status_path();
+        let describe = || format!("cannot read {}", path.display());
         let directories = match fs::read_dir(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-            result => Some(result.with_context(|| format!("cannot read {}", path.display()))?),
+            result => Some(result.with_context(describe)?),
         };
         for directory in directories.into_iter().flatten() {
-            entries.extend(describe_directory(directory?.path(), &mut devices));
+            entries
+                .extend(describe_directory(directory.with_context(describe)?.path(), &mut devices));
         }
         entries.extend(devices.into_iter().map(|device| Entry {
             target: device.target.clone(),
@@ -128,31 +130,63 @@ impl Inventory {
         Ok(entries)
     }
 
+    /// Frees and returns the entries that `subject` names, or all, except those of running gateways.
+    /// With `is_forced`, it also disconnects mounted devices.
+    pub async fn free_entries(&self, subject: Option<&str>, is_forced: bool) -> Result<Vec<Entry>> {
+        let mut entries = self.list_entries()?;
+        if let Some(subject) = subject {
+            entries.retain(|entry| entry.is_named_by(subject));
+            let first =
+                entries.first().ok_or_else(|| HostError::UnknownAttachment(subject.to_owned()))?;
+            if entries.iter().all(|entry| entry.state == EntryState::Running) {
+                return Err(HostError::GatewayRunning(first.to_string()));
+            }
+        } else {
+            self.remove_damaged_states()?;
+        }
+        entries.retain(|entry| entry.state != EntryState::Running);
+        // One mounted device must not keep the others from being freed.
+        let mut failures = Vec::new();
+        for entry in &entries {
+            if let Err(error) = self.free_entry(entry, is_forced).await {
+                failures.push((entry.to_string(), error));
+            }
+        }
+        HostError::check_batch("free", failures).map(|()| entries)
+    }
+
     /// Removes the unused state directories that belong to no entry, since they lack a valid record.
-    pub fn remove_damaged_states(&self) -> Result<()> {
+    fn remove_damaged_states(&self) -> Result<()> {
         let mut paths = self.state.list_directories()?;
         paths.retain(|path| StateDirectory::read_record(path).is_err());
         let mut states = paths.iter().filter_map(|path| StateDirectory::try_lock(path).ok()?);
         states.try_for_each(StateDirectory::remove)
     }
 
-    pub async fn free_entry(&self, entry: &Entry, is_forced: bool) -> Result<()> {
-        let lock_directory = |path| lock_if_unused(path).context("its gateway is running again");
+    async fn free_entry(&self, entry: &Entry, is_forced: bool) -> Result<()> {
+        let lock_directory = |path| lock_if_unused(path).ok_or(HostError::GatewayRestarted);
         let _lock = entry.directory.as_deref().map(lock_directory).transpose()?;
         let lock_state =
-            |path: &PathBuf| StateDirectory::try_lock(path)?.context("its gateway is running");
+            |path: &PathBuf| StateDirectory::try_lock(path)?.ok_or(HostError::GatewayRestarted);
         let states = entry.state_paths.iter().map(lock_state).collect::<Result<Vec<_>>>()?;
         if let Some(device) = &entry.connected_device {
             Driver::open()?.free_device(device, is_forced).await?;
         }
         if let Some(socket) = &entry.socket {
-            remove_stale_socket(socket.as_ref())?;
+            remove_stale_socket(socket.as_ref())
+                .with_context(|| format!("cannot remove {socket}"))?;
         }
         states.into_iter().try_for_each(StateDirectory::remove)?;
-        entry.directory.as_ref().map(fs::remove_dir_all).transpose()?;
+        if let Some(path) = &entry.directory {
+            fs::remove_dir_all(path)
+                .with_context(|| format!("cannot remove {}", path.display()))?;
+        }
         // The record of a dead gateway stays: it lets this host replace the attachment.
-        let attachment = entry.attachment.filter(|_| entry.state == EntryState::Lost);
-        attachment.map(|attachment| self.records.remove_record(attachment)).transpose()?;
+        if let Some(attachment) = entry.attachment.filter(|_| entry.state == EntryState::Lost) {
+            self.records
+                .remove_record(attachment)
+                .with_context(|| format!("cannot remove the record of attachment {attachment}"))?;
+        }
         Ok(())
     }
 }

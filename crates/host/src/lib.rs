@@ -1,9 +1,13 @@
 //! The attachments of one host: their life cycle, saved state, records and inventory.
+//!
+//! [`attach::run_attachment`] runs one attachment, and a process may run several. Whatever is
+//! process-wide reaches it through a [`Supervisor`], which [`process`] implements with signals and `exec`.
 // Nothing in this crate runs in the simulator.
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
 pub mod attach;
 mod cluster_access;
+mod error;
 mod identity;
 pub mod inventory;
 mod json_file;
@@ -15,10 +19,13 @@ pub mod reload;
 mod socket_file;
 mod state;
 mod status;
+mod supervisor;
 mod target;
 
 pub use cluster_access::ClusterAccess;
+pub use error::HostError;
 pub use identity::{HostIdentity, get_host_name};
 pub use record::RecordDirectory;
 pub use state::{STATE_VERSION, StateRoot};
+pub use supervisor::{Inheritance, ReadyReport, Supervisor};
 pub use target::VolumeOrSnapshot;

@@ -1,11 +1,77 @@
-//! Operations that affect the whole process: signals, `exec` and child processes.
+//! Everything that affects the whole process: signals, memory locking, `exec` and child processes.
+//! No other module of this crate depends on it.
 
-pub(crate) mod inheritance;
-pub(crate) mod signals;
+mod inheritance;
+mod signals;
 
-use snapdisk_attach::kernel::{DeviceIdentity, DeviceOperation};
+use std::os::fd::BorrowedFd;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use rustix::process::{Signal, getpid, kill_process};
+use snapdisk_attach::kernel::{
+    CommandFactory, DeviceError, DeviceIdentity, DeviceOperation, protect_from_memory_reclaim,
+};
 
 pub use self::inheritance::is_dry_run;
+use self::signals::PendingSignals;
+use crate::attach::{AttachOptions, run_attachment};
+use crate::error::{HostError, IoContext, Result};
+use crate::supervisor::{Inheritance, ReadyReport, Supervisor};
+
+/// Runs the only attachment of this process. SIGTERM and SIGINT stop it, and a reload replaces the
+/// program. Call it once, before any thread is started, since threads inherit its settings.
+pub async fn run_only_attachment(
+    options: &AttachOptions,
+    report_ready: &(dyn Fn(ReadyReport) + Sync),
+) -> Result<()> {
+    let protection = if options.socket.is_none() { protect_from_memory_reclaim() } else { Ok(()) };
+    let supervisor = ProcessSupervisor {
+        signals: PendingSignals::install()?,
+        protection_error: Mutex::new(protection.err()),
+        report_ready,
+    };
+    run_attachment(options, &supervisor, inheritance::take_inheritance()?).await
+}
+
+struct ProcessSupervisor<'a> {
+    signals: PendingSignals,
+    protection_error: Mutex<Option<DeviceError>>,
+    report_ready: &'a (dyn Fn(ReadyReport) + Sync),
+}
+
+#[async_trait]
+impl Supervisor for ProcessSupervisor<'_> {
+    async fn wait_for_stop_request(&self) {
+        self.signals.wait_for_signal().await;
+    }
+
+    /// Sends a signal, because that stays pending across the `exec` of a reload.
+    fn request_stop(&self) -> Result<()> {
+        kill_process(getpid(), Signal::TERM)
+            .with_context(|| "cannot send SIGTERM to this process".into())
+    }
+
+    fn report_ready(&self, report: ReadyReport) {
+        (self.report_ready)(report);
+    }
+
+    fn check_memory_protection(&self) -> Result<(), DeviceError> {
+        self.protection_error.lock().take().map_or(Ok(()), Err)
+    }
+
+    fn get_device_command_factory(&self) -> CommandFactory {
+        create_device_command
+    }
+
+    async fn check_installed_program(&self) -> Result<()> {
+        inheritance::check_installed_program().await
+    }
+
+    fn replace_program(&self, inheritance: &Inheritance<BorrowedFd<'_>>) -> HostError {
+        inheritance::replace_program(inheritance)
+    }
+}
 
 /// Ignores the signals that would end or stop the process although nobody has asked for that: those
 /// of a closed terminal or pipe, of log rotation, of background output, and of a file size limit.

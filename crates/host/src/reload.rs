@@ -1,4 +1,4 @@
-//! `snapdisk reload`, and the gateway's end of its control socket.
+//! Both ends of the control socket through which a gateway is reloaded.
 //!
 //! A connection carries one command byte, and then the reply: `ok`, and an error message if the
 //! command has failed. A successful reload closes it with `exec`.
@@ -8,11 +8,11 @@ use std::io;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::time::{sleep, timeout};
 
+use crate::error::{HostError, IoContext, Result};
 use crate::state::{StateDirectory, StateRoot, get_control_path};
 
 const RELOAD_COMMAND: u8 = b'R';
@@ -24,7 +24,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// Reloads the running gateways of `target`, or all that can resume. Returns their targets.
 pub async fn reload_gateways(state: &StateRoot, target: Option<&str>) -> Result<Vec<String>> {
-    let (mut targets, mut errors) = (Vec::new(), Vec::new());
+    let (mut targets, mut failures) = (Vec::new(), Vec::new());
     for path in state.list_directories()? {
         let Ok(record) = StateDirectory::read_record(&path) else { continue };
         let is_selected = target.map_or(record.gateway.is_some(), |it| it == record.target);
@@ -32,20 +32,20 @@ pub async fn reload_gateways(state: &StateRoot, target: Option<&str>) -> Result<
             continue;
         }
         let result = timeout(RELOAD_TIMEOUT, reload_gateway(&path)).await;
-        match result.with_context(|| format!("no reply within {RELOAD_TIMEOUT:?}")).flatten() {
+        match result.unwrap_or(Err(HostError::ReloadTimeout(RELOAD_TIMEOUT))) {
             Ok(()) => targets.push(record.target),
-            Err(error) => errors.push(format!("cannot reload {}: {error:#}", record.target)),
+            Err(error) => failures.push((record.target, error)),
         }
     }
-    ensure!(errors.is_empty(), "{}", errors.join("\n"));
-    if let Some(target) = target {
-        ensure!(!targets.is_empty(), "no gateway of {target} is running on this host");
+    HostError::check_batch("reload", failures)?;
+    if let Some(target) = target.filter(|_| targets.is_empty()) {
+        return Err(HostError::NoRunningGateway(target.to_owned()));
     }
     Ok(targets)
 }
 
 async fn reload_gateway(path: &Path) -> Result<()> {
-    let directory = File::open(path)?;
+    let directory = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
     let send_command = async |command| {
         let mut stream = UnixStream::connect(get_control_path(&directory)).await?;
         stream.write_u8(command).await?;
@@ -55,13 +55,17 @@ async fn reload_gateway(path: &Path) -> Result<()> {
     // The old program reads no command after the first, so the new one answers the second.
     for command in [RELOAD_COMMAND, PING_COMMAND] {
         let reply = loop {
-            ensure!(path.exists(), "the attachment has ended");
+            if !path.exists() {
+                return Err(HostError::EndedDuringReload);
+            }
             match send_command(command).await {
                 Ok(reply) if !reply.is_empty() => break reply,
                 _ => sleep(RETRY_DELAY).await,
             }
         };
-        ensure!(reply == ACKNOWLEDGEMENT, "{}", reply.trim_start_matches(ACKNOWLEDGEMENT));
+        if reply != ACKNOWLEDGEMENT {
+            return Err(HostError::ReloadRefused(reply.trim_start_matches(ACKNOWLEDGEMENT).into()));
+        }
     }
     Ok(())
 }
@@ -112,8 +116,8 @@ impl ControlSocket {
 pub struct ReloadRequest(UnixStream);
 
 impl ReloadRequest {
-    pub fn report_failure(self, error: &anyhow::Error) {
-        tracing::error!("the reload failed, so this program continues: {error:#}");
-        let _ = self.0.try_write(format!("{error:#}").as_bytes());
+    pub fn report_failure(self, error: &HostError) {
+        tracing::error!("the reload failed, so this program continues: {error}");
+        let _ = self.0.try_write(format!("{error}").as_bytes());
     }
 }

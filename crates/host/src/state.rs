@@ -6,12 +6,12 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use snapdisk_attach::ResumeState;
 use snapdisk_attach::kernel::{DeviceIdentity, MappedFile, PendingDevice};
 use snapdisk_format::AttachmentId;
 
+use crate::error::{HostError, IoContext, Result};
 use crate::probe_lock::run_with_probe_lock;
 
 /// Covers `record.json`, `writes` and what a reload passes on.
@@ -43,16 +43,15 @@ impl StateRoot {
 
     pub fn create_directory(&self) -> Result<StateDirectory> {
         let root = self.get_root()?;
-        let create = || -> Result<_> {
-            DirBuilder::new().recursive(true).mode(0o700).create(&root)?;
-            let mut builder = tempfile::Builder::new();
-            builder.prefix("attachment-").permissions(fs::Permissions::from_mode(0o700));
-            let path = builder.tempdir_in(self.get_root()?)?.keep();
-            let lock = File::open(&path)?;
-            lock.lock()?;
-            Ok(StateDirectory { path, lock })
-        };
-        create().with_context(|| format!("cannot use --state-dir {}", root.display()))
+        let describe = || format!("cannot use --state-dir {}", root.display());
+        DirBuilder::new().recursive(true).mode(0o700).create(&root).with_context(describe)?;
+        let mut builder = tempfile::Builder::new();
+        builder.prefix("attachment-").permissions(fs::Permissions::from_mode(0o700));
+        // Another user may have created the root since the first check.
+        let path = builder.tempdir_in(self.get_root()?).with_context(describe)?.keep();
+        let lock = File::open(&path).with_context(describe)?;
+        lock.lock().with_context(describe)?;
+        Ok(StateDirectory { path, lock })
     }
 
     /// Whoever can write to the directory could make a gateway replay any data.
@@ -62,11 +61,9 @@ impl StateRoot {
             0 => "/run/snapdisk".into(),
             _ => format!("/dev/shm/snapdisk-{user_id}").into(),
         });
-        ensure!(
-            fs::metadata(&root).ok().is_none_or(|it| it.uid() == user_id && it.mode() & 0o002 == 0),
-            "--state-dir {} must belong to user {user_id}, and must not be writable by others",
-            root.display()
-        );
+        if fs::metadata(&root).is_ok_and(|it| it.uid() != user_id || it.mode() & 0o002 != 0) {
+            return Err(HostError::UntrustedStateDirectory { path: root, user_id });
+        }
         Ok(root)
     }
 }
@@ -153,7 +150,7 @@ impl StateDirectory {
         &self.path
     }
 
-    pub fn read_record(path: &Path) -> Result<StateRecord> {
+    pub fn read_record(path: &Path) -> io::Result<StateRecord> {
         let mut record: StateRecord =
             serde_json::from_slice(&fs::read(path.join(RECORD_FILE_NAME))?)?;
         if let Some(identity) = record.pending_device.take().and_then(|it| it.find_device()) {
@@ -164,7 +161,9 @@ impl StateDirectory {
 
     pub fn write_record(&self, record: &StateRecord) -> Result<()> {
         let temporary_path = self.path.join("record.new");
-        fs::write(&temporary_path, serde_json::to_vec(record)?)
+        serde_json::to_vec(record)
+            .map_err(io::Error::from)
+            .and_then(|content| fs::write(&temporary_path, content))
             .and_then(|()| fs::rename(&temporary_path, self.path.join(RECORD_FILE_NAME)))
             .with_context(|| format!("cannot write {}", temporary_path.display()))
     }

@@ -3,11 +3,12 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use futures::TryFutureExt;
 use snapdisk_attach::GatewayConfig;
-use snapdisk_attach::kernel::{DevicePath, SectorSize, protect_from_memory_reclaim};
-use snapdisk_host::attach::{AttachOptions, ReadyReport, check_credentials};
-use snapdisk_host::process::is_dry_run;
-use snapdisk_host::{HostIdentity, STATE_VERSION};
+use snapdisk_attach::kernel::{DevicePath, SectorSize};
+use snapdisk_host::attach::{AttachOptions, check_credentials};
+use snapdisk_host::process::{is_dry_run, run_only_attachment};
+use snapdisk_host::{HostIdentity, ReadyReport, STATE_VERSION};
 
 use super::host::{RecordOptions, StateOptions};
 use crate::arguments::{VolumeOrSnapshot, parse_address, parse_sector_size, parse_size};
@@ -89,44 +90,39 @@ pub struct Arguments {
 
 impl Arguments {
     fn to_attach_options(&self, options: &ClientOptions) -> AttachOptions {
-        let options = options.clone();
         AttachOptions {
             target: self.target.clone(),
             device: self.device,
-            sector_size: self.sector_size,
-            default_sector_size: self.default_sector_size,
-            ephemeral: self.ephemeral,
-            overlay_dir: self.overlay_dir.clone(),
+            sector_size: self.sector_size.or(self.default_sector_size),
+            is_ephemeral: self.ephemeral,
+            overlay_directory: self.overlay_dir.clone(),
             socket: self.socket.clone(),
-            force: self.force,
+            is_forced: self.force,
             host: HostIdentity::read_current(self.host_id.as_deref()),
-            server: self.server.clone(),
+            servers: self.server.clone(),
             stall_timeout: self.stall_timeout.into(),
-            write_buffer: self.write_buffer,
-            busy_poll: self.busy_poll.into(),
-            no_resume: self.no_resume,
+            write_buffer_bytes: self.write_buffer,
+            busy_poll_duration: self.busy_poll.into(),
+            is_resumable: !self.no_resume,
             records: self.records.to_record_directory(),
             state: self.state.to_state_root(),
-            report_ready: Box::new(move |report| print_report(&options, &report)),
+            cluster: options.get_cluster_access().clone(),
         }
     }
 }
 
 pub fn run(arguments: &Arguments, options: &ClientOptions) -> Result<()> {
-    let (attach_options, cluster) =
-        (arguments.to_attach_options(options), options.get_cluster_access());
+    let attach_options = arguments.to_attach_options(options);
     if is_dry_run() {
-        run_single_threaded(check_credentials(&attach_options, cluster))?;
+        run_single_threaded(check_credentials(&attach_options).err_into())?;
         return print_line(&STATE_VERSION.to_string());
     }
     ignore_incidental_signals();
     start_logging(LogFormat::Text);
-    let protection =
-        if arguments.socket.is_none() { protect_from_memory_reclaim() } else { Ok(()) };
     run_single_threaded(async {
         #[cfg(target_env = "gnu")]
         tokio::spawn(crate::allocator::trim_heap_periodically());
-        snapdisk_host::attach::run(&attach_options, cluster, protection).await
+        Ok(run_only_attachment(&attach_options, &|report| print_report(options, &report)).await?)
     })
 }
 

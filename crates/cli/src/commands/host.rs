@@ -3,9 +3,9 @@
 mod directories;
 mod metrics;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use snapdisk_attach::kernel::run_device_operation;
-use snapdisk_host::inventory::{Entry, EntryState, Inventory};
+use snapdisk_host::inventory::{Entry, Inventory};
 use snapdisk_host::process::create_device_command;
 
 pub use self::directories::{RecordOptions, StateOptions};
@@ -64,7 +64,9 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
     match command {
         Command::List => options.print(&inventory.list_entries()?, |it| format_entries(it)),
         Command::Free(arguments) => {
-            options.print(&free_entries(&arguments, &inventory).await?, |freed| {
+            let freed =
+                inventory.free_entries(arguments.subject.as_deref(), arguments.force).await?;
+            options.print(&freed, |freed| {
                 let lines: Vec<_> = freed.iter().map(|entry| format!("Freed {entry}.")).collect();
                 if lines.is_empty() { "Nothing to free.".to_owned() } else { lines.join("\n") }
             })
@@ -75,31 +77,6 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
             Ok(run_device_operation(&identity, operation, create_device_command).await?)
         }
     }
-}
-
-async fn free_entries(arguments: &FreeArguments, inventory: &Inventory) -> Result<Vec<Entry>> {
-    let mut entries = inventory.list_entries()?;
-    if let Some(subject) = &arguments.subject {
-        entries.retain(|entry| entry.is_named_by(subject));
-        let first = entries.first().with_context(|| {
-            format!("this host has no attachment {subject:?}; see `snapdisk host list`")
-        })?;
-        ensure!(
-            entries.iter().any(|entry| entry.state != EntryState::Running),
-            "the gateway of {first} is running: unmount, and send it SIGTERM"
-        );
-    } else {
-        inventory.remove_damaged_states()?;
-    }
-    entries.retain(|entry| entry.state != EntryState::Running);
-    // One mounted device must not keep the others from being freed.
-    let mut errors = Vec::new();
-    for entry in &entries {
-        let error = inventory.free_entry(entry, arguments.force).await.err();
-        errors.extend(error.map(|error| format!("cannot free {entry}: {error:#}")));
-    }
-    ensure!(errors.is_empty(), "{}", errors.join("\n"));
-    Ok(entries)
 }
 
 fn format_entries(entries: &[Entry]) -> String {

@@ -19,6 +19,7 @@ mod replica_loss;
 mod replicated;
 mod resume;
 mod sector_size;
+mod shared_process;
 mod socket;
 
 use std::time::Duration;

@@ -2,21 +2,21 @@
 
 use std::fmt;
 
-use anyhow::Result;
 use async_trait::async_trait;
 use snapdisk_attach::ServerDiscovery;
 
 use crate::cluster_access::ClusterAccess;
+use crate::error::Result;
 
 /// Returns `configured_servers`, the values of `--server`, unless there are none.
 pub async fn list_servers(
     configured_servers: &[String],
-    options: &ClusterAccess,
+    cluster: &ClusterAccess,
 ) -> Result<Vec<String>> {
     if !configured_servers.is_empty() {
         return Ok(configured_servers.to_vec());
     }
-    Ok(options.create_client()?.get_status().await?.list_reachable_addresses())
+    Ok(cluster.create_client()?.get_status().await?.list_reachable_addresses())
 }
 
 pub struct ApiDiscovery(pub ClusterAccess);
@@ -31,6 +31,6 @@ impl fmt::Debug for ApiDiscovery {
 impl ServerDiscovery for ApiDiscovery {
     async fn discover_servers(&self) -> Option<Vec<String>> {
         let result = list_servers(&[], &self.0).await;
-        result.inspect_err(|error| tracing::info!("cannot ask the API for servers: {error:#}")).ok()
+        result.inspect_err(|error| tracing::info!("cannot ask the API for servers: {error}")).ok()
     }
 }

@@ -9,19 +9,19 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use std::{fs, io};
 
-use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use snapdisk_attach::NbdGateway;
 use snapdisk_protocol::gateway::EndpointId;
 
 use super::socket_mount::identify_private_mount;
-use crate::identity::get_host_name;
+use crate::error::{IoContext, Result};
+use crate::identity::{BOOT_ID_PATH, get_host_name};
 use crate::json_file::read_json_file;
 use crate::record::{RecordDirectory, write_durably};
 use crate::socket_file::resolve_socket_path;
 
 /// Host names are not unique. A container often has no machine identifier, but only its kernel's.
-const HOST_ID_PATHS: [&str; 2] = ["/etc/machine-id", "/proc/sys/kernel/random/boot_id"];
+const HOST_ID_PATHS: [&str; 2] = ["/etc/machine-id", BOOT_ID_PATH];
 
 /// Returns a value that two gateways share only if a client of one can reconnect to the other.
 pub fn identify_endpoint(socket_path: Option<&Path>) -> EndpointId {
@@ -76,7 +76,7 @@ impl ExportRecord {
         let (path, export_name) = (PathBuf::from(path), gateway.get_export_name());
         let copy_directory = records.get_path().join("sockets");
         let endpoint = EndpointId::new(&resolve_socket_path(socket_path).to_string_lossy());
-        let copy_path = copy_directory.join(format!("{}.json", serde_json::to_string(&endpoint)?));
+        let copy_path = copy_directory.join(format!("{}.json", serde_json::json!(endpoint)));
         let directory = DirectoryIdentity::read_parent(&path)?;
         let recorded = match fs::read_to_string(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {

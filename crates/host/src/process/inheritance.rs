@@ -6,34 +6,21 @@ use std::io::BufReader;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::{env, io};
 
-use anyhow::{Context, Result, ensure};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, dup, fcntl_setfd};
 use serde::{Deserialize, Serialize};
-use snapdisk_attach::{InheritedGuard, Negotiation};
+use snapdisk_attach::InheritedGuard;
 
+use crate::error::{HostError, IoContext, Result};
 use crate::process::ignore_incidental_signals;
 use crate::state::STATE_VERSION;
+use crate::supervisor::Inheritance;
 
 const INHERITANCE_VARIABLE: &str = "SNAPDISK_INHERITED_STATE";
 const DRY_RUN_VARIABLE: &str = "SNAPDISK_RELOAD_DRY_RUN";
-
-#[derive(Serialize, Deserialize)]
-pub struct Inheritance<Descriptor = OwnedFd> {
-    /// The name of the attachment's directory in `--state-dir`.
-    pub directory_name: PathBuf,
-    /// The device's connection, or the listener.
-    pub socket: Descriptor,
-    pub clients: Vec<(Descriptor, Negotiation)>,
-    /// `Some` if the gateway has created its socket's export record.
-    pub default_name_client_count: Option<u64>,
-    /// Keeps other processes from taking the attachment's directory.
-    pub reload_lock: Option<Descriptor>,
-}
 
 /// The value of [`INHERITANCE_VARIABLE`], which Linux limits to 128 KiB.
 #[derive(Serialize, Deserialize)]
@@ -63,8 +50,13 @@ impl<Descriptor> Inheritance<Descriptor> {
 /// Returns the argument of [`replace_program`], if that has started this program. Call it once.
 pub fn take_inheritance() -> Result<Option<Inheritance>> {
     let Ok(text) = env::var(INHERITANCE_VARIABLE) else { return Ok(None) };
-    let EncodedInheritance { inheritance, guard_file } = serde_json::from_str(&text)
-        .with_context(|| format!("{INHERITANCE_VARIABLE} has the invalid value {text:?}"))?;
+    decode_inheritance(&text)
+        .map(Some)
+        .with_context(|| format!("{INHERITANCE_VARIABLE} has the invalid value {text:?}"))
+}
+
+fn decode_inheritance(text: &str) -> io::Result<Inheritance> {
+    let EncodedInheritance { inheritance, guard_file } = serde_json::from_str(text)?;
     let own_descriptor = |&descriptor: &RawFd| {
         // SAFETY: the replaced program has left it open, and nothing else in this one refers to it.
         let descriptor = unsafe { OwnedFd::from_raw_fd(descriptor) };
@@ -77,11 +69,11 @@ pub fn take_inheritance() -> Result<Option<Inheritance>> {
     for ((_, negotiation), guard) in inheritance.clients.iter_mut().zip(guards) {
         negotiation.guard = guard;
     }
-    Ok(Some(inheritance))
+    Ok(inheritance)
 }
 
 /// Executes the installed program with this process's arguments. Returns only if that fails.
-pub fn replace_program(inheritance: &Inheritance<BorrowedFd<'_>>) -> anyhow::Error {
+pub fn replace_program(inheritance: &Inheritance<BorrowedFd<'_>>) -> HostError {
     let mut command = create_command();
     let mut execute = || {
         // Unlike the originals, the duplicates stay open.
@@ -98,7 +90,7 @@ pub fn replace_program(inheritance: &Inheritance<BorrowedFd<'_>>) -> anyhow::Err
         Ok(error)
     };
     let (Ok(error) | Err(error)): io::Result<_> = execute();
-    anyhow::Error::new(error).context(format!("cannot execute {:?}", command.get_program()))
+    HostError::Io { context: format!("cannot execute {:?}", command.get_program()), cause: error }
 }
 
 /// In a dry run, `attach` only checks its options and credentials, and prints [`STATE_VERSION`].
@@ -117,11 +109,15 @@ pub async fn check_installed_program() -> Result<()> {
         let mut command = tokio::process::Command::from(command);
         let output = command.stdin(Stdio::null()).kill_on_drop(true).output().await;
         let output = output.with_context(|| format!("cannot run {program:?}"))?;
-        ensure!(
-            output.stdout.trim_ascii() == STATE_VERSION.to_string().as_bytes(),
-            "{program:?} cannot resume this gateway, whose state has version {STATE_VERSION}: {}",
-            String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).trim()
-        );
+        if output.stdout.trim_ascii() != STATE_VERSION.to_string().as_bytes() {
+            let output =
+                String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).trim().to_owned();
+            return Err(HostError::IncompatibleProgram {
+                program,
+                state_version: STATE_VERSION,
+                output,
+            });
+        }
     }
     Ok(())
 }

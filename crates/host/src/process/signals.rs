@@ -6,16 +6,19 @@
 use std::io;
 use std::os::fd::{FromRawFd, OwnedFd};
 
-use anyhow::{Context, Result, bail};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
+
+use crate::error::{IoContext, Result};
 
 pub struct PendingSignals(AsyncFd<OwnedFd>);
 
 impl PendingSignals {
     /// Call it before starting a thread, since every thread must inherit the signal mask.
     pub fn install() -> Result<Self> {
-        open_signal_descriptor().map(Self).context("cannot handle SIGTERM and SIGINT")
+        open_signal_descriptor()
+            .map(Self)
+            .with_context(|| "cannot handle SIGTERM and SIGINT".into())
     }
 
     /// Cancel-safe.
@@ -23,29 +26,6 @@ impl PendingSignals {
         let mut buffer = [0; size_of::<libc::signalfd_siginfo>()];
         let read = |descriptor: &OwnedFd| Ok(rustix::io::read(descriptor, &mut buffer)?);
         self.0.async_io(Interest::READABLE, read).await.expect("the buffer holds one signal");
-    }
-
-    /// Fails at the first signal.
-    pub async fn run_until_signal<T>(&self, step: impl Future<Output = Result<T>>) -> Result<T> {
-        tokio::select! {
-            biased;
-            result = step => result,
-            () = self.wait_for_signal() => bail!("interrupted before the gateway was ready"),
-        }
-    }
-
-    /// Fails at the second signal. A single one is pending again after `step`.
-    pub async fn defer_signal<T>(&self, step: impl Future<Output = Result<T>>) -> Result<T> {
-        let mut step = std::pin::pin!(step);
-        tokio::select! {
-            biased;
-            result = &mut step => return result,
-            () = self.wait_for_signal() => {}
-        }
-        tracing::info!("completing the attach in order to detach; a second signal exits at once");
-        let output = self.run_until_signal(step).await?;
-        rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::TERM)?;
-        Ok(output)
     }
 }
 

@@ -1,9 +1,9 @@
 //! Frees the device of the gateway that `attach --force` has replaced.
 
-use anyhow::Result;
 use snapdisk_attach::kernel::{DeviceError, DevicePath, Driver, list_connected_devices};
 use snapdisk_protocol::gateway::Export;
 
+use crate::error::Result;
 use crate::record::RecordDirectory;
 use crate::status::{GatewayStatus, get_status_directory, is_status_in_use};
 

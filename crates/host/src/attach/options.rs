@@ -1,0 +1,38 @@
+//! The settings of one attachment.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use snapdisk_attach::kernel::{DevicePath, SectorSize};
+
+use crate::cluster_access::ClusterAccess;
+use crate::identity::HostIdentity;
+use crate::record::RecordDirectory;
+use crate::state::StateRoot;
+use crate::target::VolumeOrSnapshot;
+
+pub struct AttachOptions {
+    pub target: VolumeOrSnapshot,
+    /// The Unix socket to serve. `None` selects a kernel device.
+    pub socket: Option<PathBuf>,
+    /// `None` selects a free device.
+    pub device: Option<DevicePath>,
+    pub sector_size: Option<SectorSize>,
+    /// Accepts writes to a snapshot, and discards them at the end.
+    pub is_ephemeral: bool,
+    /// Holds the writes of an ephemeral attachment. `None` selects the temporary directory.
+    pub overlay_directory: Option<PathBuf>,
+    /// Keeps the writes in `state`, so that another process can resume. `is_ephemeral` overrides it.
+    pub is_resumable: bool,
+    /// Ends the volume's current attachment, unless it can be resumed.
+    pub is_forced: bool,
+    /// NBD addresses of the cluster. If it is empty, the API of `cluster` supplies them.
+    pub servers: Vec<String>,
+    pub stall_timeout: Duration,
+    pub write_buffer_bytes: u32,
+    pub busy_poll_duration: Duration,
+    pub cluster: ClusterAccess,
+    pub host: HostIdentity,
+    pub records: RecordDirectory,
+    pub state: StateRoot,
+}

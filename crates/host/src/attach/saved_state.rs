@@ -1,0 +1,167 @@
+//! The state that an attachment saves for a later process, and its control socket for reloads.
+
+use std::fs::File;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use snapdisk_attach::NbdGateway;
+
+use super::mount_namespace::identify_mount_namespace;
+use super::options::AttachOptions;
+use super::socket_mount::identify_private_mount;
+use super::state_search::{find_dead_attachment, is_same_endpoint, lock_inherited_state};
+use crate::error::{HostError, IoContext, Result};
+use crate::identity::read_boot_id;
+use crate::reload::{ControlSocket, ReloadRequest};
+use crate::state::{STATE_VERSION, StateDirectory, StateRecord};
+use crate::supervisor::{Inheritance, Supervisor};
+
+const SAVE_INTERVAL: Duration = Duration::from_secs(2);
+pub const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
+
+pub struct SavedState {
+    pub directory: StateDirectory,
+    pub record: StateRecord,
+    /// `Some` after a reload.
+    pub inheritance: Option<Inheritance>,
+    /// False for the state of another socket or device, whose attachment `--force` is about to end.
+    pub is_same_endpoint: bool,
+    /// Whether the state's command and this one have a value of `--server` or `--api` in common.
+    pub has_common_address: bool,
+    control: ControlSocket,
+    reload_lock: Option<File>,
+    /// The states that have been considered before this one.
+    skipped_paths: Vec<PathBuf>,
+}
+
+impl SavedState {
+    /// `record.gateway` is set if there is an attachment to resume.
+    pub async fn open(options: &AttachOptions, inheritance: Option<Inheritance>) -> Result<Self> {
+        Self::select_state(options, inheritance, Vec::new()).await
+    }
+
+    /// Removes the directory unless a later process must resume or replace the attachment.
+    pub fn remove_if_unused(self) -> Result<()> {
+        let is_needed = self.record.gateway.is_some() || self.record.starting_attachment.is_some();
+        if is_needed { Ok(()) } else { self.directory.remove() }
+    }
+
+    /// Continues with the next dead attachment, or else with a new state. Returns the directory that
+    /// it has left.
+    pub async fn open_next(&mut self, options: &AttachOptions) -> Result<StateDirectory> {
+        let skipped_paths = [&self.skipped_paths[..], &[self.directory.get_path().into()]].concat();
+        let next = Self::select_state(options, None, skipped_paths).await?;
+        Ok(std::mem::replace(self, next).directory)
+    }
+
+    async fn select_state(
+        options: &AttachOptions,
+        mut inheritance: Option<Inheritance>,
+        skipped_paths: Vec<PathBuf>,
+    ) -> Result<Self> {
+        let socket = options.socket.as_deref().map(std::path::absolute).transpose();
+        let addresses =
+            if options.servers.is_empty() { &options.cluster.api } else { &options.servers };
+        let is_snapshot_device = options.target.snapshot.is_some() && options.socket.is_none();
+        let record = StateRecord {
+            version: STATE_VERSION,
+            boot_id: read_boot_id().with_context(|| "cannot read the kernel's boot_id".into())?,
+            target: options.target.to_string(),
+            cluster_addresses: addresses.clone(),
+            socket: socket.with_context(|| "cannot use --socket".into())?,
+            socket_mount: options.socket.as_deref().map(identify_private_mount),
+            mount_namespace: is_snapshot_device.then(identify_mount_namespace).flatten(),
+            device: None,
+            pending_device: None,
+            gateway: None,
+            starting_attachment: None,
+        };
+        let found = match &inheritance {
+            Some(inheritance) => lock_inherited_state(options, inheritance).await?,
+            None => find_dead_attachment(options, &record, &skipped_paths).await?,
+        };
+        let (directory, saved) = match found {
+            Some(found) => found,
+            None => (options.state.create_directory()?, record.clone()),
+        };
+        inheritance.iter_mut().for_each(|inheritance| inheritance.reload_lock = None);
+        Ok(Self {
+            control: ControlSocket::bind(&directory)?,
+            directory,
+            is_same_endpoint: inheritance.is_some() || is_same_endpoint(options, &saved),
+            has_common_address: saved.cluster_addresses.iter().any(|it| addresses.contains(it)),
+            record: StateRecord { device: saved.device, gateway: saved.gateway, ..record },
+            inheritance,
+            reload_lock: None,
+            skipped_paths,
+        })
+    }
+
+    pub fn save_record(&self) -> Result<()> {
+        self.directory.write_record(&self.record)
+    }
+
+    pub fn create_inheritance<'a>(&'a self, socket: BorrowedFd<'a>) -> Inheritance<BorrowedFd<'a>> {
+        let directory_name = self.directory.get_path().file_name().unwrap_or_default().into();
+        Inheritance {
+            directory_name,
+            socket,
+            clients: Vec::new(),
+            default_name_client_count: None,
+            reload_lock: self.reload_lock.as_ref().map(File::as_fd),
+        }
+    }
+
+    /// Returns a request once the installed program can resume. Meanwhile it saves the addresses of
+    /// the servers that the gateway learns.
+    pub async fn wait_for_reload(
+        &mut self,
+        gateway: &NbdGateway,
+        supervisor: &dyn Supervisor,
+    ) -> ReloadRequest {
+        loop {
+            let Self { directory, record, control, .. } = self;
+            let save_addresses = async {
+                loop {
+                    tokio::time::sleep(SAVE_INTERVAL).await;
+                    update_addresses(directory, record, gateway);
+                }
+            };
+            let request = tokio::select! {
+                request = control.accept_reload() => request,
+                never = save_addresses => never,
+            };
+            match self.prepare_reload(gateway, supervisor).await {
+                Ok(()) => return request,
+                Err(error) => request.report_failure(&error),
+            }
+        }
+    }
+
+    async fn prepare_reload(
+        &mut self,
+        gateway: &NbdGateway,
+        supervisor: &dyn Supervisor,
+    ) -> Result<()> {
+        if self.record.gateway.is_none() {
+            return Err(HostError::NotResumable);
+        }
+        supervisor.check_installed_program().await?;
+        // The new program would stall in an outage that this one may survive without a stall.
+        let result = tokio::time::timeout(PROBE_TIMEOUT, gateway.probe_cluster()).await;
+        result.map_err(|_| HostError::ProbeTimeout(PROBE_TIMEOUT))??;
+        update_addresses(&self.directory, &mut self.record, gateway);
+        self.reload_lock = Some(self.directory.lock_for_reload()?);
+        Ok(())
+    }
+}
+
+/// A failure leaves older addresses, which stay valid.
+fn update_addresses(directory: &StateDirectory, record: &mut StateRecord, gateway: &NbdGateway) {
+    let current = record.gateway.as_ref().map(|_| gateway.get_resume_state());
+    if current != record.gateway {
+        record.gateway = current;
+        directory.write_record(record).unwrap_or_else(|error| tracing::warn!("{error}"));
+    }
+}

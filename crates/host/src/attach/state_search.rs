@@ -1,0 +1,150 @@
+//! Finds and locks the state that a dead or reloaded process of the same command has left.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use snapdisk_format::AttachmentId;
+
+use super::options::AttachOptions;
+use super::socket_mount::identify_private_mount;
+use crate::error::{HostError, IoContext, Result};
+use crate::reload::is_gateway_alive;
+use crate::socket_file::resolve_socket_path;
+use crate::state::{StateDirectory, StateRecord};
+use crate::supervisor::Inheritance;
+
+/// Other commands hold a lock for a moment, and a killed process holds its own until it has exited.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+pub fn is_same_endpoint(options: &AttachOptions, saved: &StateRecord) -> bool {
+    let device = saved.device.as_ref().map(|device| device.get_path());
+    saved.socket.as_deref().map(resolve_socket_path)
+        == options.socket.as_deref().map(resolve_socket_path)
+        && saved.socket_mount == options.socket.as_deref().map(identify_private_mount)
+        && options.device.zip(device).is_none_or(|(requested, saved)| requested == saved)
+}
+
+pub async fn lock_inherited_state(
+    options: &AttachOptions,
+    inheritance: &Inheritance,
+) -> Result<Option<(StateDirectory, StateRecord)>> {
+    let paths = options.state.list_directories()?;
+    let Some(path) = paths.iter().find(|path| path.ends_with(&inheritance.directory_name)) else {
+        return Ok(None);
+    };
+    let lock = async {
+        loop {
+            if let Some(directory) = StateDirectory::try_lock_after_reload(path)? {
+                let record = StateDirectory::read_record(path)
+                    .with_context(|| format!("cannot read the record in {}", path.display()))?;
+                return Ok(Some((directory, record)));
+            }
+            tokio::time::sleep(LOCK_RETRY_DELAY).await;
+        }
+    };
+    let result = tokio::time::timeout(LOCK_TIMEOUT, lock).await;
+    result.map_err(|_| HostError::StateLocked(path.clone()))?
+}
+
+/// Returns the states of the same endpoint first. Those of others matter only to `--force`.
+pub async fn find_dead_attachment(
+    options: &AttachOptions,
+    expected: &StateRecord,
+    skipped_paths: &[PathBuf],
+) -> Result<Option<(StateDirectory, StateRecord)>> {
+    let ends_attachment = options.is_forced && options.target.snapshot.is_none();
+    let select_path = |path: PathBuf| {
+        let saved = StateDirectory::read_record(&path).ok()?;
+        let is_other_endpoint = !is_same_endpoint(options, &saved);
+        let is_selected = saved.target == expected.target
+            && (ends_attachment || !is_other_endpoint)
+            && !skipped_paths.contains(&path);
+        is_selected.then_some((is_other_endpoint, path))
+    };
+    let mut candidates: Vec<_> =
+        options.state.list_directories()?.into_iter().filter_map(select_path).collect();
+    candidates.sort_by_key(|(is_other_endpoint, _)| *is_other_endpoint);
+    if options.device.is_none() && !options.is_ephemeral {
+        check_unique_device(candidates.iter().map(|(_, path)| path.as_path()))?;
+    }
+    for (_, path) in candidates {
+        let directory = match tokio::time::timeout(LOCK_TIMEOUT, lock_unless_alive(&path)).await {
+            Ok(result) => result?,
+            Err(_) if ends_attachment => {
+                let target = expected.target.clone();
+                return Err(HostError::UnresponsiveGateway { path, target, timeout: LOCK_TIMEOUT });
+            }
+            Err(_) => None,
+        };
+        let Some(directory) = directory else { continue };
+        let Ok(saved) = StateDirectory::read_record(&path) else { continue };
+        if saved.starting_attachment.is_some() && saved.boot_id == expected.boot_id {
+            continue;
+        }
+        if saved.gateway.is_none() || saved.boot_id != expected.boot_id {
+            directory.remove()?;
+        } else if saved.version == expected.version && !options.is_ephemeral {
+            if options.device.is_none() {
+                check_same_sandbox(&saved, expected)?;
+            }
+            return Ok(Some((directory, saved)));
+        }
+    }
+    Ok(None)
+}
+
+/// Fails if `saved` has a snapshot's device of another sandbox. The command of a new sandbox equals
+/// that of a restarted one, and its detach would fail the mount of that device.
+fn check_same_sandbox(saved: &StateRecord, expected: &StateRecord) -> Result<()> {
+    if let Some(device) = saved.device.as_ref().filter(|device| device.is_configured())
+        && let Some(namespace) = &saved.mount_namespace
+        && !expected.mount_namespace.as_ref().is_some_and(|it| it.is_same_namespace(namespace))
+    {
+        return Err(HostError::DeviceOfOtherSandbox(device.get_path()));
+    }
+    Ok(())
+}
+
+/// Fails if the dead gateways of the states `paths` have left several devices of one snapshot.
+fn check_unique_device<'a>(paths: impl Iterator<Item = &'a Path>) -> Result<()> {
+    let read_dead_device = |path| {
+        let saved = StateDirectory::read_record(path).ok()?;
+        let device = saved.device.filter(|device| device.is_configured())?;
+        let is_dead = !StateDirectory::is_in_use(path).ok()?;
+        is_dead.then_some((saved.gateway?.export, device.get_path()))
+    };
+    let devices: Vec<_> = paths.filter_map(read_dead_device).collect();
+    for (index, (export, path)) in devices.iter().enumerate() {
+        if let Some((_, other_path)) = devices[..index].iter().find(|(it, _)| it == export) {
+            return Err(HostError::AmbiguousDevice(*other_path, *path));
+        }
+    }
+    Ok(())
+}
+
+/// Returns the attachments of this volume whose processes were killed before they were ready.
+pub fn lock_interrupted_starts(
+    options: &AttachOptions,
+    expected: &StateRecord,
+) -> Result<Vec<(AttachmentId, StateDirectory)>> {
+    let lock_start = |path: PathBuf| {
+        let directory = StateDirectory::try_lock(&path).ok()??;
+        let saved = StateDirectory::read_record(&path).ok()?;
+        let is_match = (&saved.target, &saved.boot_id) == (&expected.target, &expected.boot_id);
+        Some((saved.starting_attachment.filter(|_| is_match)?, directory))
+    };
+    Ok(options.state.list_directories()?.into_iter().filter_map(lock_start).collect())
+}
+
+/// Returns `None` if the gateway of `path` is alive, or has removed its state.
+async fn lock_unless_alive(path: &Path) -> Result<Option<StateDirectory>> {
+    loop {
+        match StateDirectory::try_lock(path) {
+            Err(_) if !path.exists() => return Ok(None),
+            Ok(None) if !is_gateway_alive(path).await.unwrap_or(false) => {}
+            result => return result,
+        }
+        tokio::time::sleep(LOCK_RETRY_DELAY).await;
+    }
+}

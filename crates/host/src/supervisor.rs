@@ -1,0 +1,91 @@
+//! What an attachment needs from the process that runs it.
+
+use std::os::fd::{BorrowedFd, OwnedFd};
+use std::path::PathBuf;
+
+use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
+use snapdisk_attach::Negotiation;
+use snapdisk_attach::kernel::{CommandFactory, DeviceError};
+
+use crate::error::{HostError, Result};
+
+/// Controls one attachment, and owns everything that is process-wide: signals, output, memory
+/// locking and `exec`. A process with several attachments gives each its own supervisor.
+#[async_trait]
+pub trait Supervisor: Sync {
+    /// Consumes one stop request. The first starts a detach, and the second abandons it. Cancel-safe.
+    async fn wait_for_stop_request(&self);
+
+    /// Adds a stop request.
+    fn request_stop(&self) -> Result<()>;
+
+    /// Called once clients may use the attachment, but not again after a reload.
+    fn report_ready(&self, report: ReadyReport);
+
+    /// Fails if this process could deadlock under memory pressure while it serves a kernel device.
+    fn check_memory_protection(&self) -> Result<(), DeviceError>;
+
+    /// Returns the factory of the child processes that open a kernel device.
+    fn get_device_command_factory(&self) -> CommandFactory;
+
+    /// Fails unless the program that [`Self::replace_program`] would start can resume the attachment.
+    async fn check_installed_program(&self) -> Result<()>;
+
+    /// Passes `inheritance` to the installed program. Returns only if that fails.
+    fn replace_program(&self, inheritance: &Inheritance<BorrowedFd<'_>>) -> HostError;
+}
+
+impl dyn Supervisor + '_ {
+    /// Fails at the first stop request.
+    pub(crate) async fn run_until_stop_request<T>(
+        &self,
+        step: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        tokio::select! {
+            biased;
+            result = step => result,
+            () = self.wait_for_stop_request() => Err(HostError::InterruptedStart("gateway")),
+        }
+    }
+
+    /// Fails at the second stop request. A single one is pending again after `step`.
+    pub(crate) async fn defer_stop_request<T>(
+        &self,
+        step: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let mut step = std::pin::pin!(step);
+        tokio::select! {
+            biased;
+            result = &mut step => return result,
+            () = self.wait_for_stop_request() => {}
+        }
+        tracing::info!("completing the attach in order to detach; a second signal exits at once");
+        let output = self.run_until_stop_request(step).await?;
+        self.request_stop()?;
+        Ok(output)
+    }
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct ReadyReport {
+    pub device: Option<String>,
+    pub uri: Option<String>,
+    pub size_bytes: u64,
+    pub sector_size_bytes: Option<u64>,
+    pub is_read_only: bool,
+}
+
+/// What a reload passes from one program to the next, beside the saved state.
+#[derive(Serialize, Deserialize)]
+pub struct Inheritance<Descriptor = OwnedFd> {
+    /// The name of the attachment's directory in `--state-dir`.
+    pub directory_name: PathBuf,
+    /// The device's connection, or the listener.
+    pub socket: Descriptor,
+    pub clients: Vec<(Descriptor, Negotiation)>,
+    /// `Some` if the gateway has created its socket's export record.
+    pub default_name_client_count: Option<u64>,
+    /// Keeps other processes from taking the attachment's directory.
+    pub reload_lock: Option<Descriptor>,
+}
