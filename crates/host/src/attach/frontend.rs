@@ -5,6 +5,7 @@ mod replaced_device;
 mod resume_deadline;
 mod socket;
 
+use async_trait::async_trait;
 use snapdisk_attach::NbdGateway;
 
 pub(super) use self::device::DeviceFrontend;
@@ -22,14 +23,15 @@ pub(super) enum Failure {
 }
 
 /// The steps of an attachment that differ between a kernel device and a socket, in their order.
-pub(super) trait Frontend: Sized {
+#[async_trait]
+pub(super) trait Frontend: Send + Sized {
     /// The resources that are acquired before the attach, so that their absence changes no volume.
-    type Endpoint;
+    type Endpoint: Send;
 
     /// Awaits `resume`, during which the clients that a reload has passed on may send requests.
-    async fn monitor_clients<T>(
+    async fn monitor_clients<T: Send>(
         _endpoint: &mut Self::Endpoint,
-        resume: impl Future<Output = T>,
+        resume: impl Future<Output = T> + Send,
     ) -> T {
         resume.await
     }

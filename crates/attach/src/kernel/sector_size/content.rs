@@ -56,9 +56,9 @@ pub enum SectorEvidence {
 use SectorEvidence::{Ambiguous, Independent, Required};
 
 /// `read` takes an offset and a length within `size_bytes`.
-pub async fn inspect_content<E>(
+pub async fn inspect_content<E, F: Future<Output = Result<Vec<u8>, E>>>(
     size_bytes: u64,
-    read: impl AsyncFn(u64, u32) -> Result<Vec<u8>, E>,
+    read: impl Fn(u64, u32) -> F,
 ) -> Result<SectorEvidence, E> {
     let read_header = async |offset: u64| {
         let mut bytes = read(offset, HEADER_BYTES.min(size_bytes - offset) as u32).await?;

@@ -26,7 +26,7 @@ pub async fn select_sector_size(
         }
         return Ok(sector_size);
     }
-    let read = async |offset, length| {
+    let read = |offset, length| async move {
         let result = gateway.read_data(offset, length).await;
         result.map(Vec::from).map_err(|cause| DeviceError::UnreadableHeader { offset, cause })
     };

@@ -1,5 +1,6 @@
 //! Serves a gateway as `/dev/nbdN`.
 
+use async_trait::async_trait;
 use snapdisk_attach::NbdGateway;
 use snapdisk_attach::kernel::{
     CommandFactory, Device, DeviceError, DeviceIdentity, Driver, PendingDevice, is_peer_closed,
@@ -35,6 +36,7 @@ impl DeviceFrontend {
     }
 }
 
+#[async_trait]
 impl Frontend for DeviceFrontend {
     type Endpoint = Driver;
 

@@ -4,6 +4,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 use std::sync::Arc;
 
+use async_trait::async_trait;
 use snapdisk_attach::kernel::SocketClients;
 use snapdisk_attach::{NbdGateway, Negotiation};
 use snapdisk_nbd::NbdUri;
@@ -45,12 +46,13 @@ impl SocketFrontend {
     }
 }
 
+#[async_trait]
 impl Frontend for SocketFrontend {
     type Endpoint = SocketEndpoint;
 
-    async fn monitor_clients<T>(
+    async fn monitor_clients<T: Send>(
         endpoint: &mut SocketEndpoint,
-        resume: impl Future<Output = T>,
+        resume: impl Future<Output = T> + Send,
     ) -> T {
         SocketClients::sample_inherited_sockets(&mut endpoint.inherited_clients, resume).await
     }
