@@ -31,6 +31,9 @@ The unit used to fail at the refusal, and needed an operator. It now has to outl
 The refusal carries the holder only as text, and gateways of the previous release cannot decode a new variant, so the host matches that text.
 A wrong match changes only the exit code.
 
+A longer start timeout looked sufficient, but `scripts/test-package` then failed: systemd gives up on a mount's *device* after 90 s, whatever the
+unit that provides it does. An option in `/etc/fstab` would fix only the hosts that are edited, so the package has a generator that extends that timeout for each unit's device.
+
 ## Cost
 Without `--host-id`, a crashed host mounts after 10 minutes instead of 3 s.
 

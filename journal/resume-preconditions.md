@@ -17,6 +17,9 @@ was not counted as a failure.
 Reading that code showed two more weaknesses, which no test had hit. The record was written by opening a file, which can fail; the file now stays
 open. A missing file counted as resumable; it now counts as passed.
 
+Variants of that test ran once each, before and after the fix. With an owner that was killed during the outage, the old program lost 20 of 20 files, and the new one
+none. With a partition of the gateway, and with XFS, neither lost a file, so those runs do not show that the variants reach the bug.
+
 ## The deadline stays
 The rule does not replace the deadline, because the driver also fails requests, once its socket has been closed for the stall timeout. No process is
 alive to record that. So a gateway that is paused for longer than its stall timeout and then killed still loses its mount needlessly. These were rejected on paper:
