@@ -31,13 +31,13 @@ use snapdisk_store::{ETag, Store};
 use crate::errors::convert_store_error;
 use crate::limits::validate_size;
 use crate::lookup::{Binding, find_affected_volume, read_binding};
-use crate::loss_guard::{LossGuard, RequestStarts};
+use crate::loss_guard::{LossGuard, RecentRequests};
 use crate::name_repair::{IndexListing, rebuild_hidden_name_record};
 use crate::request_ids::{
     check_not_archived, check_refused_ids, is_request_applied, record_request,
 };
 use crate::settings::NewVolume;
-use crate::{Edit, Router, find_content_source, find_snapshot};
+use crate::{Edit, Precondition, Router, find_content_source, find_snapshot};
 
 const INITIAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -60,7 +60,7 @@ pub struct Creator {
     pub(crate) store: Store,
     pub(crate) config: CreationConfig,
     fork_sources: Mutex<BTreeMap<VolumeId, Weak<ForkSourceQueue>>>,
-    request_starts: Mutex<RequestStarts>,
+    recent_requests: Mutex<RecentRequests>,
     /// The requests in progress that have no idempotency key.
     pub(crate) keyless_requests: Mutex<BTreeSet<RequestId>>,
 }
@@ -106,14 +106,14 @@ impl Creator {
             store,
             config,
             fork_sources: Mutex::default(),
-            request_starts: Mutex::default(),
+            recent_requests: Mutex::default(),
             keyless_requests: Mutex::default(),
         }
     }
 
     /// Must be called as soon as the attempt is received.
     pub fn create_loss_guard(&self, context: &RequestContext) -> Result<LossGuard, CatalogError> {
-        LossGuard::new(&self.runtime, &mut self.request_starts.lock(), context)
+        LossGuard::new(&self.runtime, &mut self.recent_requests.lock(), context)
     }
 
     pub async fn create_volume(
@@ -171,9 +171,10 @@ impl Creator {
             source_id = Some(source.id);
             let named = snapshot_name.map(|name| find_snapshot(&source, name)).transpose()?;
             check_refused_ids(&free_name.refused_request_ids, name, request_id)?;
-            if named.is_none() {
-                guard.check_manifest(&source).await?;
-            }
+            let precondition = match named {
+                Some(_) => Precondition::None,
+                None => guard.check_manifest(&source).await?,
+            };
             let get_snapshot = async {
                 match named {
                     Some(snapshot) => Ok(snapshot.clone()),
@@ -184,7 +185,7 @@ impl Creator {
             let Some(draft) = draft? else { continue };
             let mut content = match &snapshot {
                 Ok(snapshot) => {
-                    self.pin_snapshot(&draft, &free_name, guard, &source, snapshot).await?
+                    self.pin_snapshot(&draft, &free_name, precondition, &source, snapshot).await?
                 }
                 Err(_) => None,
             };
@@ -288,7 +289,7 @@ impl Creator {
         &self,
         draft: &Manifest,
         free_name: &FreeName,
-        guard: &LossGuard,
+        precondition: Precondition,
         source: &Manifest,
         snapshot: &Snapshot,
     ) -> Result<Option<Manifest>, CatalogError> {
@@ -305,15 +306,9 @@ impl Creator {
             self.runtime.mark_coverage("catalog_fork_source_retired");
             return Ok(None);
         }
-        // The hidden snapshot may follow the loss. The fork starts again, and its guard refuses it.
-        if snapshot.kind == SnapshotKind::Hidden
-            && parent.last_write_loss.get_id() != source.last_write_loss.get_id()
-        {
+        // The hidden snapshot may follow a loss. The fork starts again, and its guard refuses it.
+        if precondition.check_manifest(&self.runtime, &parent).is_err() {
             self.runtime.mark_coverage("catalog_fork_source_lost_writes");
-            return Ok(None);
-        }
-        // Likewise for a restore, or any other change of the token.
-        if guard.get_expected_token().is_some_and(|token| token != parent.token) {
             return Ok(None);
         }
         let parent_depth =

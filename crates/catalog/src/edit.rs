@@ -6,7 +6,6 @@
 use serde::{Deserialize, Serialize};
 use snapdisk_format::manifest::{Manifest, Schedule, Snapshot, SnapshotKind, VolumeState};
 use snapdisk_format::root::Root;
-use snapdisk_format::write_loss::WriteLossId;
 use snapdisk_format::{ExportToken, SnapshotId};
 use snapdisk_model::{CatalogError, RequestId, validate_name};
 use snapdisk_records::attempt_snapshot_copy;
@@ -18,7 +17,7 @@ use crate::errors::{
 };
 use crate::find_snapshot;
 use crate::limits::{BACKGROUND_LIMIT_FACTOR, MAX_SNAPSHOT_COUNT, validate_size};
-use crate::loss_guard::{check_last_loss, check_token};
+use crate::precondition::Precondition;
 use crate::request_ids::{
     check_not_refused, find_created_snapshot, is_request_applied, push_request_id,
     record_dropped_snapshots, record_request,
@@ -57,12 +56,8 @@ pub enum Edit {
 pub enum UserEdit {
     CreateSnapshot {
         name: String,
-        /// Refuses the edit unless this is still the volume's last loss of writes.
-        #[serde(default)]
-        last_loss: Option<WriteLossId>,
-        /// Refuses the edit unless this is still the volume's token.
-        #[serde(default)]
-        expected_token: Option<ExportToken>,
+        #[serde(flatten)]
+        precondition: Precondition,
         #[serde(default)]
         is_temporary: bool,
     },
@@ -77,11 +72,9 @@ pub enum UserEdit {
     Restore {
         snapshot: String,
         unsaved_writes: UnsavedWrites,
-        /// As in `CreateSnapshot`, for the backup.
-        #[serde(default)]
-        last_loss: Option<WriteLossId>,
-        #[serde(default)]
-        expected_token: Option<ExportToken>,
+        /// Applies to the backup snapshot.
+        #[serde(flatten)]
+        precondition: Precondition,
     },
     Delete {
         with_snapshots: bool,
@@ -260,14 +253,13 @@ impl UserEdit {
             )
         };
         match self {
-            UserEdit::CreateSnapshot { name, last_loss, expected_token, is_temporary } => {
+            UserEdit::CreateSnapshot { name, precondition, is_temporary } => {
                 validate_name("snapshot", name)?;
                 if find_snapshot(manifest, name).is_ok() {
                     let message = format!("snapshot {}@{name} already exists", manifest.name);
                     return Err(CatalogError::AlreadyExists(message));
                 }
-                check_token(runtime, manifest, *expected_token)?;
-                check_last_loss(runtime, manifest, *last_loss)?;
+                precondition.check_manifest(runtime, manifest)?;
                 add_manual_snapshot(manifest, name.clone())?;
                 return Ok(update_newest_snapshot(manifest, |new| {
                     new.is_temporary = *is_temporary
@@ -282,14 +274,13 @@ impl UserEdit {
                 schedule.map(validate_schedule).transpose()?;
                 manifest.schedule = schedule;
             }
-            UserEdit::Restore { snapshot, unsaved_writes, last_loss, expected_token } => {
+            UserEdit::Restore { snapshot, unsaved_writes, precondition } => {
                 let Snapshot { root, size_bytes, sector_size, .. } =
                     find_snapshot(manifest, snapshot)?.clone();
                 if manifest.attachment.is_some() {
                     return Err(create_in_use_error(&manifest.name));
                 }
-                check_token(runtime, manifest, *expected_token)?;
-                check_last_loss(runtime, manifest, *last_loss)?;
+                precondition.check_manifest(runtime, manifest)?;
                 let prefix = match unsaved_writes {
                     UnsavedWrites::Discard => "before-restore-incomplete",
                     _ => "before-restore",
@@ -499,6 +490,7 @@ fn add_snapshot(
         root_id: manifest.last_snapshot_id,
         request_id: request_id.map(|request_id| request_id.0),
         token: request_id.map(|_| manifest.token),
+        last_loss: Some(manifest.last_write_loss.get_id()),
         is_temporary: false,
     };
     manifest.snapshots.push(snapshot.clone());

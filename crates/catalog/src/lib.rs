@@ -11,8 +11,10 @@ mod errors;
 mod limits;
 mod listing;
 mod lookup;
+mod loss_age;
 mod loss_guard;
 mod name_repair;
+mod precondition;
 mod refusal;
 mod request_ids;
 mod routing;
@@ -31,10 +33,13 @@ pub use listing::{list_index_page, read_listed_manifest};
 pub use lookup::{
     find_content_source, find_request_volume, find_snapshot, find_snapshot_source, find_volume,
 };
-pub use loss_guard::{
-    LOSS_REPLY_DELAY, LossGuard, WriteLossSource, get_pending_loss_id, has_recent_write_loss,
+pub use loss_age::{
+    LOSS_REPLY_DELAY, RequestStart, WriteLossSource, find_scheduled_snapshot_loss,
+    has_recent_write_loss,
 };
+pub use loss_guard::{LossGuard, convert_loss_id};
 pub use name_repair::{find_missing_index_key, restore_index_entry};
+pub use precondition::Precondition;
 pub use request_ids::{check_not_refused, is_request_applied, record_request};
 pub use routing::{Router, edit_expected_volume, edit_named_volume, edit_ownerless_volume};
 pub use settings::{NewVolume, VolumeSettings};

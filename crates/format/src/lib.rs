@@ -14,7 +14,6 @@ pub mod page;
 pub mod request;
 pub mod root;
 pub mod working_set;
-pub mod write_loss;
 
 pub use feature::Feature;
 pub use ids::{

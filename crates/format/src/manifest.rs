@@ -6,6 +6,7 @@ mod request_result;
 mod sector_size;
 mod settings;
 mod snapshot;
+pub mod write_loss;
 
 use serde::{Deserialize, Serialize};
 
@@ -15,11 +16,11 @@ pub use self::request_result::RequestResult;
 pub use self::sector_size::{InvalidSectorSize, SectorSize, SectorSizeRecord};
 pub use self::settings::{Durability, InheritedSettings, IoLimits, Schedule};
 pub use self::snapshot::{ForkOrigin, Snapshot, SnapshotKind};
+use self::write_loss::WriteLoss;
 use crate::catalog::parse_volume_id;
 use crate::envelope::{Record, VersionRecord};
 use crate::keys::{get_manifest_key, get_version_record_key};
 use crate::root::Root;
-use crate::write_loss::WriteLoss;
 use crate::{Epoch, ExportToken, SegmentId, SegmentPosition, SnapshotId, VolumeId, WriteSequence};
 
 /// Replaced only by compare-and-swap, and never deleted.
@@ -46,6 +47,10 @@ pub struct Manifest {
     pub token: ExportToken,
     #[serde(default)]
     pub last_write_loss: WriteLoss,
+    /// Every write that the owner has acknowledged is durable, and the owner clears this field before
+    /// it acknowledges one that is not. A takeover then records no loss.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_write_cache_disabled: bool,
     pub root: Root,
     /// The segment with a [`crate::log::Spill`], while damage prevents checkpoints. It and the
     /// segments that it names are not below `watermark`. `None` without an owner.
@@ -118,18 +123,6 @@ impl Record for Manifest {
 }
 
 impl Manifest {
-    /// Counts a token that differs from that of `previous` as a loss, unless `are_writes_kept`.
-    pub fn record_write_loss(&mut self, previous: &Manifest, are_writes_kept: bool) {
-        if self.token != previous.token && !are_writes_kept {
-            self.last_write_loss.record_loss(
-                &previous.last_write_loss,
-                previous.token,
-                self.token,
-                previous.attachment.is_some(),
-            );
-        }
-    }
-
     /// Returns version 0 of a manifest that has no content, owner, snapshot or request.
     pub fn new(id: VolumeId, name: &str, state: VolumeState) -> Self {
         Self {
@@ -147,6 +140,7 @@ impl Manifest {
             epoch_durability: Durability::default(),
             token: ExportToken::default(),
             last_write_loss: WriteLoss::default(),
+            is_write_cache_disabled: false,
             root: Root::default(),
             spill: None,
             covered_sequence: WriteSequence::default(),

@@ -27,10 +27,23 @@ pub struct RequestContext {
 /// A volume's last loss of writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LossReading {
-    /// Zero for a volume that has had none.
-    pub id: u64,
+    pub id: LossReadingId,
     /// A lower bound, also if a server's clock has stopped.
     pub min_age: Duration,
+}
+
+/// Identifies a loss by an export token of its volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LossReadingId {
+    /// The volume has had no loss.
+    None,
+    /// The owner has ended, and no takeover has recorded the loss yet.
+    Pending {
+        ended_token: u64,
+    },
+    Recorded {
+        new_token: u64,
+    },
 }
 
 /// A [`LossReading`] that the caller has received when its call had `request_age`, by its own clock.

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use futures::future::join;
 use snapdisk_format::catalog::get_origin_marker_key;
 use snapdisk_format::keys::get_manifest_key;
+use snapdisk_format::manifest::write_loss::Committer;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
@@ -44,12 +45,7 @@ pub async fn begin_manifest_swap(
     let mut next = Manifest { version: current.version, ..next };
     archive_manifest_requests(store, current, &mut next).await?;
     next.advance_version(runtime);
-    // Writes that the store lacks can exist only in an owner, or in a gateway that will resend them.
-    let are_writes_kept = match current.attachment {
-        Some(_) => next.attachment.is_some(),
-        None => current.owner.is_none(),
-    };
-    next.record_write_loss(current, are_writes_kept);
+    next.record_write_loss(current, Committer::NonOwner);
     next.record_superseded_result(current);
     let (outcome, update) =
         begin_replacement(runtime, store, &get_manifest_key(current.id), current, next).await?;

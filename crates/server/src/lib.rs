@@ -16,6 +16,7 @@ mod gateway;
 pub mod http;
 mod listener;
 mod listing;
+mod loss_source;
 mod maintenance;
 mod member_credentials;
 mod operations;

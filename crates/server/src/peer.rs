@@ -13,9 +13,9 @@ use crate::connection::{ConfirmConnection, ForwardedClients, ReadClock};
 use crate::edit_router::{CompactVolume, EditRouter, EditVolume, IsSnapshotOpen};
 use crate::gateway::{AttachVolume, RecordSectorSize};
 use crate::listing::{SummarizeVolumes, VolumeLister};
+use crate::loss_source::GetLastWriteLoss;
 use crate::maintenance::{JobRunner, RunJob};
 use crate::member_credentials::GetCredentialName;
-use crate::operations::GetLastWriteLoss;
 use crate::usage::{SampleUsage, UsageSampler};
 
 /// The components that execute this crate's requests.

@@ -3,7 +3,7 @@
 //! In that order, a volume whose log is damaged keeps its dead owner, and any server can recover it.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use futures::FutureExt;
 use futures::future::{Shared, join_all};
@@ -61,6 +61,8 @@ pub(crate) struct Acquirer {
     logs: Arc<Logs>,
     volumes: Arc<VolumeRegistry>,
     attempts: Mutex<Attempts>,
+    /// The volumes for which the handshake of a write-back connection is in progress.
+    write_back_handshakes: Mutex<Vec<Weak<VolumeId>>>,
     pub closed_logs: ClosedLogCache,
 }
 
@@ -80,7 +82,16 @@ impl Acquirer {
     ) -> Self {
         let closed_logs = ClosedLogCache::new(context.runtime.clone(), context.store.clone());
         let started_at = context.runtime.now();
-        Self { context, owner, started_at, logs, volumes, attempts: Mutex::default(), closed_logs }
+        Self {
+            context,
+            owner,
+            started_at,
+            logs,
+            volumes,
+            attempts: Mutex::default(),
+            write_back_handshakes: Mutex::default(),
+            closed_logs,
+        }
     }
 
     pub async fn acquire_volume(
@@ -99,6 +110,19 @@ impl Acquirer {
             attempts.running.entry(id).or_insert_with(|| self.start_attempt(id, known)).clone()
         };
         attempt.await.unwrap_or(Err(AcquireError::Fenced))
+    }
+
+    pub fn expect_write_back_session(&self, id: VolumeId) -> Arc<VolumeId> {
+        let (handshake, mut handshakes) = (Arc::new(id), self.write_back_handshakes.lock());
+        handshakes.retain(|other| other.strong_count() > 0);
+        handshakes.push(Arc::downgrade(&handshake));
+        handshake
+    }
+
+    fn is_write_back_session_expected(&self, next: &Manifest) -> bool {
+        let handshakes = self.write_back_handshakes.lock();
+        !next.connections.is_empty()
+            || handshakes.iter().filter_map(Weak::upgrade).any(|id| *id == next.id)
     }
 
     pub fn refuse_attempts(&self) {
@@ -249,7 +273,7 @@ impl Acquirer {
             next.epoch = Epoch(current.epoch.0 + 1);
             next.is_epoch_complete = false;
             next.owner = Some(owner.clone());
-            next.last_write_loss.record_owner_lease(self.context.config.lease_duration);
+            next.set_write_cache_enabled(self.is_write_back_session_expected(&next));
             if next.replay.len() > 1 {
                 runtime.mark_coverage("replay_of_several_logs");
             }

@@ -143,6 +143,12 @@ impl Engine {
         self.0.acquirer.acquire_volume(id, known).await
     }
 
+    /// Until the result is dropped, an acquisition of `id` enables the volume's write cache. That
+    /// saves the caller's write-back session a manifest update.
+    pub fn expect_write_back_session(&self, id: VolumeId) -> impl Send + use<> {
+        self.0.acquirer.expect_write_back_session(id)
+    }
+
     /// Starts to read a log whose `state` is closed or reclaimed. That saves the acquisitions of
     /// its volumes two reads.
     pub fn prefetch_closed_log(&self, log: LogId, state: LogState) {

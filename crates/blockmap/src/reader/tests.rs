@@ -240,6 +240,7 @@ fn snapshot_is_read_at_any_alignment() {
             is_retired: false,
             request_id: Default::default(),
             token: None,
+            last_loss: None,
             created_at_unix_seconds: 0,
             size_bytes: 1 << 30,
             root: fixture.write_changes(&object_cache, &Root::default(), changes).await,

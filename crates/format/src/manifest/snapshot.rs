@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::sector_size::SectorSizeRecord;
+use super::write_loss::WriteLossId;
 use super::{Manifest, is_default};
 use crate::catalog::Pin;
 use crate::root::Root;
@@ -28,6 +29,9 @@ pub struct Snapshot {
     /// The volume's token when that request took effect, unless the snapshot lacks writes to it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub token: Option<ExportToken>,
+    /// The volume's last loss of writes before the snapshot. Format version 3 does not store it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_loss: Option<WriteLossId>,
     /// An export reads the snapshot, and a collection retires it once it is abandoned.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_temporary: bool,
@@ -105,6 +109,7 @@ impl Manifest {
             epoch_durability: _,
             token: _,
             last_write_loss: _,
+            is_write_cache_disabled: _,
             root: _,
             spill: _,
             covered_sequence: _,

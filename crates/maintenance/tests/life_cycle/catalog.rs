@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use snapdisk_api::{ApiError, ErrorCode, PageRequest};
 use snapdisk_catalog::{
-    Edit, MAX_SNAPSHOT_COUNT, UnsavedWrites, UserEdit, find_volume, list_index_page,
+    Edit, MAX_SNAPSHOT_COUNT, Precondition, UnsavedWrites, UserEdit, find_volume, list_index_page,
     read_listed_manifest,
 };
 use snapdisk_emulator::FaultConfig;
@@ -60,8 +60,7 @@ fn invalid_requests_are_refused() {
             (
                 UserEdit::CreateSnapshot {
                     name: "s".into(),
-                    last_loss: None,
-                    expected_token: None,
+                    precondition: Precondition::None,
                     is_temporary: false,
                 },
                 ErrorCode::AlreadyExists,
@@ -69,8 +68,7 @@ fn invalid_requests_are_refused() {
             (
                 UserEdit::CreateSnapshot {
                     name: String::new(),
-                    last_loss: None,
-                    expected_token: None,
+                    precondition: Precondition::None,
                     is_temporary: false,
                 },
                 ErrorCode::InvalidArgument,
@@ -80,8 +78,7 @@ fn invalid_requests_are_refused() {
                 UserEdit::Restore {
                     snapshot: "s".into(),
                     unsaved_writes: UnsavedWrites::Keep,
-                    last_loss: None,
-                    expected_token: None,
+                    precondition: Precondition::None,
                 },
                 ErrorCode::InUse,
             ),
@@ -116,8 +113,7 @@ fn snapshots_are_refused_during_a_replay_and_at_the_limit() {
             host.draw_request_id(),
             UserEdit::CreateSnapshot {
                 name: "s".into(),
-                last_loss: None,
-                expected_token: None,
+                precondition: Precondition::None,
                 is_temporary: false,
             },
         );
@@ -156,8 +152,7 @@ fn late_duplicates_have_no_effect() {
                 "a",
                 UserEdit::CreateSnapshot {
                     name: "s".into(),
-                    last_loss: None,
-                    expected_token: None,
+                    precondition: Precondition::None,
                     is_temporary: false,
                 },
             )
@@ -169,8 +164,7 @@ fn late_duplicates_have_no_effect() {
                 UserEdit::Restore {
                     snapshot: "s".into(),
                     unsaved_writes: UnsavedWrites::Keep,
-                    last_loss: None,
-                    expected_token: None,
+                    precondition: Precondition::None,
                 },
             )
         };
@@ -229,8 +223,7 @@ fn concurrent_requests_on_a_faulty_store_have_their_effect_once() {
                     "a",
                     UserEdit::CreateSnapshot {
                         name: name.clone(),
-                        last_loss: None,
-                        expected_token: None,
+                        precondition: Precondition::None,
                         is_temporary: false,
                     },
                 )
@@ -382,8 +375,7 @@ fn backup_that_lacks_writes_has_no_token() {
             let restore = UserEdit::Restore {
                 snapshot: "s".into(),
                 unsaved_writes,
-                last_loss: None,
-                expected_token: None,
+                precondition: Precondition::None,
             };
             let backup = host.apply_edit("a", restore).await.unwrap().unwrap();
             assert_eq!(backup.token, has_token.then_some(token));

@@ -8,7 +8,9 @@ use bytes::Bytes;
 use snapdisk_api::{ApiError, CatalogError, GcReport, RequestId};
 use snapdisk_blockmap::object_cache::{ObjectCache, ObjectCacheConfig};
 use snapdisk_blockmap::reader::SnapshotReader;
-use snapdisk_catalog::{CreationConfig, Creator, Edit, EditOutcome, Router, UserEdit};
+use snapdisk_catalog::{
+    CreationConfig, Creator, Edit, EditOutcome, Precondition, Router, UserEdit,
+};
 use snapdisk_emulator::{FaultConfig, FaultyStore, MemoryStore};
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{BLOCK_SIZE, SnapshotId, VolumeId};
@@ -190,8 +192,7 @@ impl Host {
             volume,
             UserEdit::CreateSnapshot {
                 name: name.into(),
-                last_loss: None,
-                expected_token: None,
+                precondition: Precondition::None,
                 is_temporary: false,
             },
         )

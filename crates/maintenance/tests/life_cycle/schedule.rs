@@ -1,7 +1,7 @@
 //! Scheduled snapshots under right and wrong wall clocks.
 
 use snapdisk_catalog::schedule::{DEFAULT_SCHEDULE, validate_schedule};
-use snapdisk_catalog::{Edit, MAX_SNAPSHOT_COUNT, UserEdit};
+use snapdisk_catalog::{Edit, MAX_SNAPSHOT_COUNT, Precondition, UserEdit};
 use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::{Manifest, Schedule};
 use snapdisk_sim_runtime::Simulation;
@@ -21,8 +21,7 @@ fn run_schedule_test(test: impl FnOnce(&mut dyn FnMut(i64) -> Vec<String>)) {
             "a",
             UserEdit::CreateSnapshot {
                 name: "manual".into(),
-                last_loss: None,
-                expected_token: None,
+                precondition: Precondition::None,
                 is_temporary: false,
             },
         )
@@ -79,8 +78,7 @@ fn full_list_of_snapshots_stops_neither_the_schedule_nor_its_expiry() {
             "a",
             UserEdit::CreateSnapshot {
                 name: "manual".into(),
-                last_loss: None,
-                expected_token: None,
+                precondition: Precondition::None,
                 is_temporary: false,
             },
         )

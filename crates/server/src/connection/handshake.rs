@@ -283,6 +283,8 @@ impl ClientService {
             is_new: true,
             needs_durable_reads: token.is_none(),
         };
+        let _hint =
+            token.map(|_| self.node.get_latest_engine().expect_write_back_session(manifest.id));
         let (backend, view) =
             Backend::open_volume(&self.context, binding, origin, Some(manifest.clone())).await?;
         let is_read_only = view.is_attached || !grant.permits(Access::Attach, volume);

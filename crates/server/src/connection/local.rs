@@ -57,13 +57,16 @@ impl LocalBackend {
             absent_milliseconds: 0,
         };
         let kind = SessionKind::Plain { token: binding.token };
-        let session = match volume.open_connection_session(kind, Some(&connection)).await {
-            Err(VolumeError::TokenMismatch) => {
-                context.runtime.mark_coverage("stale_token_refused");
-                return Err(create_stale_token_error(&volume.get_manifest().name).into());
-            }
-            result => result?,
-        };
+        // Only a write-through connection needs durable reads.
+        let is_write_back = !binding.needs_durable_reads;
+        let session =
+            match volume.open_connection_session(kind, Some(&connection), is_write_back).await {
+                Err(VolumeError::TokenMismatch) => {
+                    context.runtime.mark_coverage("stale_token_refused");
+                    return Err(create_stale_token_error(&volume.get_manifest().name).into());
+                }
+                result => result?,
+            };
         if forwarder.is_none() {
             session.mark_as_established();
         }

@@ -9,8 +9,8 @@ use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use snapdisk_api::{
-    ApiError, ErrorCode, LossReading, ObservedLoss, REQUEST_AGE_HEADER, RequestContext, RequestId,
-    TokenCondition, WRITE_LOSS_HEADER,
+    ApiError, ErrorCode, LossReading, LossReadingId, ObservedLoss, REQUEST_AGE_HEADER,
+    RequestContext, RequestId, TokenCondition, WRITE_LOSS_HEADER,
 };
 use tokio::time::Instant;
 use utoipa::openapi::path::{Parameter, ParameterBuilder, ParameterIn};
@@ -19,11 +19,28 @@ use utoipa::{IntoParams, PartialSchema};
 use super::clock::ServerClock;
 use super::error::HttpResult;
 
+const PENDING_LOSS_PREFIX: &str = "pending.";
+
 pub struct Attempt(pub RequestContext);
+
+/// An upper bound on the time since the call's first attempt was sent.
+pub struct RequestAge(pub Duration);
 
 /// When the server read a request's headers. Its body and its admission can take seconds more.
 #[derive(Clone, Copy)]
 pub struct ReceiptTime(pub Instant);
+
+impl<S: Send + Sync> FromRequestParts<S> for RequestAge {
+    type Rejection = Response;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Response> {
+        let stated_age = parse_duration_header(&parts.headers, REQUEST_AGE_HEADER)
+            .map_err(IntoResponse::into_response)?;
+        let (Extension(ReceiptTime(received_at)), Extension(clock)) =
+            <(Extension<_>, Extension<Arc<ServerClock>>)>::from_request_parts(parts, state).await?;
+        Ok(Self(stated_age.saturating_add(clock.compute_max_delay(received_at.elapsed()))))
+    }
+}
 
 impl<S: Send + Sync> FromRequestParts<S> for Attempt {
     type Rejection = Response;
@@ -34,12 +51,10 @@ impl<S: Send + Sync> FromRequestParts<S> for Attempt {
                 .await?;
         let age = parse_duration_header(&parts.headers, REQUEST_AGE_HEADER)
             .map_err(IntoResponse::into_response)?;
-        let (Extension(ReceiptTime(received_at)), Extension(clock)) =
-            <(Extension<_>, Extension<Arc<ServerClock>>)>::from_request_parts(parts, state).await?;
         let observed_loss = parse_loss_reading(&parts.headers)
             .map_err(IntoResponse::into_response)?
             .map(|reading| ObservedLoss { reading, request_age: age });
-        let age = age.saturating_add(clock.compute_max_delay(received_at.elapsed()));
+        let RequestAge(age) = RequestAge::from_request_parts(parts, state).await?;
         Ok(Self(RequestContext { id, age, expected_token, observed_loss }))
     }
 }
@@ -75,7 +90,20 @@ pub fn parse_duration_header(headers: &HeaderMap, name: &str) -> HttpResult<Dura
 }
 
 pub fn format_loss_reading(LossReading { id, min_age }: LossReading) -> String {
+    let id = match id {
+        LossReadingId::None => "0".to_owned(),
+        LossReadingId::Pending { ended_token } => format!("{PENDING_LOSS_PREFIX}{ended_token}"),
+        LossReadingId::Recorded { new_token } => new_token.to_string(),
+    };
     format!("{id}-{}", min_age.as_millis())
+}
+
+fn parse_loss_id(text: &str) -> Option<LossReadingId> {
+    Some(match text.strip_prefix(PENDING_LOSS_PREFIX) {
+        Some(token) => LossReadingId::Pending { ended_token: token.parse().ok()? },
+        None if text == "0" => LossReadingId::None,
+        None => LossReadingId::Recorded { new_token: text.parse().ok()? },
+    })
 }
 
 fn parse_loss_reading(headers: &HeaderMap) -> HttpResult<Option<LossReading>> {
@@ -83,7 +111,7 @@ fn parse_loss_reading(headers: &HeaderMap) -> HttpResult<Option<LossReading>> {
     let reading = value.to_str().ok().and_then(|text| {
         let (id, age) = text.split_once('-')?;
         Some(LossReading {
-            id: id.parse().ok()?,
+            id: parse_loss_id(id)?,
             min_age: Duration::from_millis(age.parse().ok()?),
         })
     });

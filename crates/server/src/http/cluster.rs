@@ -17,7 +17,7 @@ use snapdisk_security::ServerCredentials;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::attempt::parse_duration_header;
+use super::attempt::{RequestAge, parse_duration_header};
 use super::error::HttpResult;
 use super::jobs::stream_job;
 use crate::Server;
@@ -169,11 +169,12 @@ async fn run_check(
     responses((status = 200, body = JobEvent<ScheduleReport>, content_type = "application/x-ndjson")))]
 async fn run_schedules(
     State(server): State<Server>,
+    RequestAge(request_age): RequestAge,
     Extension(grant): Extension<Grant>,
 ) -> HttpResult<Response> {
     authorize_job(&grant, Access::Write, None)?;
-    Ok(stream_job(server, grant, Duration::ZERO, |server, report| async move {
-        server.jobs.run_schedules(&report).await
+    Ok(stream_job(server, grant, Duration::ZERO, move |server, report| async move {
+        server.jobs.run_schedules(request_age, &report).await
     }))
 }
 

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -10,21 +11,24 @@ use serde::{Deserialize, Serialize};
 use snapdisk_api::{
     ApiError, CheckReport, CheckRequest, GcReport, GcRequest, Problem, Progress, ScheduleReport,
 };
-use snapdisk_catalog::{find_volume, has_recent_write_loss, list_complete_index};
+use snapdisk_catalog::{
+    RequestStart, find_scheduled_snapshot_loss, find_volume, list_complete_index,
+};
 use snapdisk_cluster::{Cluster, Node, ServerRequest};
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::Manifest;
-use snapdisk_format::write_loss::WriteLoss;
+use snapdisk_format::manifest::write_loss::{WriteLoss, WriteLossId};
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_maintenance::{AffectedVolumes, Collection, CollectionMode, Maintainer, Target};
 use snapdisk_records::{read_manifest, read_record};
-use snapdisk_runtime::{RateLimiter, add_max_clock_drift};
+use snapdisk_runtime::RateLimiter;
 use tokio::sync::Semaphore;
 
 use super::schedule::SnapshotScheduler;
 use super::sweep::{sweep_logs, sweep_volumes};
 use crate::distribution::RequestDistributor;
 use crate::edit_router::EditRouter;
+use crate::loss_source::OwnerLossSource;
 
 const MAX_VOLUMES_PER_BATCH: usize = 16;
 /// A job of few volumes gets smaller batches, so that all members share it.
@@ -69,9 +73,9 @@ pub(crate) struct JobReport {
     /// The volumes of `logs`.
     log_volumes: BTreeSet<(LogId, VolumeId)>,
     schedule: ScheduleReport,
-    /// The name and last loss of each volume that got a snapshot soon after that loss.
-    #[serde(default)]
-    recent_losses: Vec<(String, WriteLoss)>,
+    /// The names of volumes, each with its result of [`find_scheduled_snapshot_loss`].
+    #[serde(default, rename = "recent_losses")]
+    snapshot_losses: Vec<(String, WriteLoss)>,
 }
 
 impl Job {
@@ -104,7 +108,7 @@ impl JobReport {
         self.logs.extend(other.logs);
         self.log_volumes.extend(other.log_volumes);
         self.schedule += other.schedule;
-        self.recent_losses.extend(other.recent_losses);
+        self.snapshot_losses.extend(other.snapshot_losses);
     }
 }
 
@@ -122,6 +126,7 @@ impl ServerRequest for RunJob {
 pub struct JobRunner {
     node: Arc<Node>,
     distributor: RequestDistributor,
+    loss_source: OwnerLossSource,
     edit_router: EditRouter,
     maintainer: Arc<Maintainer>,
     scheduler: Arc<SnapshotScheduler>,
@@ -144,6 +149,10 @@ impl JobRunner {
         let volume_permits = Arc::new([MAX_CONCURRENT_VOLUMES; 3].map(Semaphore::new));
         let lookup_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_LOOKUPS));
         Self {
+            loss_source: OwnerLossSource {
+                node: node.clone(),
+                volume_router: cluster.router.clone(),
+            },
             node,
             distributor,
             edit_router,
@@ -209,26 +218,38 @@ impl JobRunner {
     }
 
     /// Takes all scheduled snapshots that are due, without waiting for the background scan.
+    /// `request_age` is an upper bound on the time since the call's first attempt was sent.
     pub async fn run_schedules(
         &self,
+        request_age: Duration,
         report_progress: ReportProgress<'_>,
     ) -> Result<ScheduleReport, ApiError> {
-        let started_at = self.node.runtime.now();
-        let JobReport { mut schedule, recent_losses, .. } =
+        let start = RequestStart::new(&self.node.runtime, request_age);
+        let JobReport { mut schedule, mut snapshot_losses, .. } =
             self.run_job(Job::RunSchedule, None, report_progress).await?;
-        let duration = add_max_clock_drift(self.node.runtime.now() - started_at);
-        for (volume, loss) in recent_losses {
-            if !loss.is_older_than(duration) {
-                let message = "its scheduled snapshot was taken, but may lack unflushed writes that \
-                               a failover during this request has lost";
-                schedule.problems.push(Problem {
-                    volume,
-                    message: message.to_owned(),
-                    is_unverified: false,
-                });
-            }
+        if !snapshot_losses.is_empty() {
+            let start = start.add_clock_stops(&self.loss_source).await?;
+            let max_request_age = start.get_max_age(self.node.runtime.now());
+            snapshot_losses.retain(|(_, loss)| !loss.is_older_than(max_request_age));
         }
+        let checks =
+            stream::iter(snapshot_losses).map(|(name, _)| self.find_loss_problem(start, name));
+        let problems: Vec<_> = checks.buffered(MAX_CONCURRENT_LOOKUPS).collect().await;
+        schedule.problems.extend(problems.into_iter().flatten());
         Ok(schedule)
+    }
+
+    /// Returns a problem unless the last loss of `volume` certainly precedes `start`.
+    async fn find_loss_problem(&self, start: RequestStart, volume: String) -> Option<Problem> {
+        if let Ok(manifest) = find_volume(&self.maintainer.store, &volume).await
+            && let Ok(true) =
+                start.follows_last_loss(&self.node.runtime, &self.loss_source, &manifest).await
+        {
+            return None;
+        }
+        let message = "its scheduled snapshot was taken, but may lack unflushed writes that a \
+                       failover during or shortly before this request has lost";
+        Some(Problem { volume, message: message.to_owned(), is_unverified: false })
     }
 
     async fn run_job(
@@ -376,18 +397,20 @@ impl JobRunner {
         report: &mut JobReport,
     ) -> Result<(), ApiError> {
         let (store, key) = (&self.maintainer.store, get_manifest_key(target.volume));
-        let Some(manifest) = read_record::<Manifest>(store, &key).await? else { return Ok(()) };
-        let may_lose_writes = manifest.owner.is_some()
-            || manifest.attachment.is_some()
-            || has_recent_write_loss(&manifest);
-        let is_created = self.scheduler.run_schedule(manifest).await?;
+        let Some(mut manifest) = read_record::<Manifest>(store, &key).await? else { return Ok(()) };
+        let is_created = self.scheduler.run_schedule(manifest.clone()).await?;
         report.schedule.created_snapshot_count = is_created.into();
-        if is_created && may_lose_writes {
-            let manifest = read_manifest(store, target.volume).await?;
-            if has_recent_write_loss(&manifest) {
-                report.recent_losses.push((format_target_name(target), manifest.last_write_loss));
-            }
+        // The snapshot of this period can also come from the background scan, after the first read.
+        if (is_created || self.scheduler.plan_schedule(&manifest).is_some())
+            && (manifest.attachment.is_some()
+                || manifest.owner.is_some()
+                || manifest.last_write_loss.get_id() != WriteLossId::None)
+        {
+            manifest = read_manifest(store, target.volume).await?;
         }
+        let unix_time = self.node.runtime.get_unix_time();
+        let loss = find_scheduled_snapshot_loss(&manifest, is_created, unix_time);
+        report.snapshot_losses.extend(loss.map(|loss| (format_target_name(target), loss)));
         Ok(())
     }
 }

@@ -18,7 +18,6 @@ use snapdisk_cluster::{
 use snapdisk_format::VolumeId;
 use snapdisk_maintenance::Maintainer;
 
-pub(crate) use self::loss_guard::GetLastWriteLoss;
 use crate::edit_router::EditRouter;
 
 /// The calls on one volume and its snapshots. Each works on any server.

@@ -5,8 +5,8 @@ use snapdisk_api::{
     RequestContext, RequestId, SnapshotInfo,
 };
 use snapdisk_catalog::{
-    EditOutcome, UserEdit, create_unknown_result_error, find_snapshot, find_snapshot_source,
-    find_volume,
+    EditOutcome, Precondition, UserEdit, create_unknown_result_error, find_snapshot,
+    find_snapshot_source, find_volume,
 };
 use snapdisk_format::export::compute_snapshot_token;
 use snapdisk_format::manifest::{Snapshot, SnapshotKind};
@@ -34,7 +34,7 @@ impl VolumeOperations {
         is_temporary: bool,
     ) -> Result<SnapshotInfo, ApiError> {
         let edit =
-            UserEdit::CreateSnapshot { name, last_loss: None, expected_token: None, is_temporary };
+            UserEdit::CreateSnapshot { name, precondition: Precondition::None, is_temporary };
         let (id, outcome) = self.apply_guarded_edit(&context.into(), volume, edit).await?;
         Ok(self.describe_snapshot(id, volume, &require_snapshot(volume, outcome)?))
     }

@@ -6,8 +6,7 @@ use snapdisk_api::{
     ResizeVolumeRequest, RestoreVolumeRequest, RestoreVolumeResponse, SetScheduleRequest,
     SnapshotSchedule, VolumeInfo,
 };
-use snapdisk_catalog::{self as catalog, LOSS_REPLY_DELAY, UnsavedWrites, UserEdit};
-use snapdisk_cluster::Placement;
+use snapdisk_catalog::{self as catalog, Precondition, UnsavedWrites, UserEdit};
 use snapdisk_format::manifest::{Manifest, RequestResult, Schedule, SectorSize, SectorSizeRecord};
 use snapdisk_records::read_manifest;
 
@@ -127,8 +126,7 @@ impl VolumeOperations {
         let RestoreVolumeRequest { snapshot, force } = request;
         let unsaved_writes =
             if force { UnsavedWrites::KeepUnlessDamaged } else { UnsavedWrites::Keep };
-        let edit =
-            UserEdit::Restore { snapshot, unsaved_writes, last_loss: None, expected_token: None };
+        let edit = UserEdit::Restore { snapshot, unsaved_writes, precondition: Precondition::None };
         let context = context.into();
         let result = match force && context.expected_token.is_none() {
             true => self.apply_user_edit(context.id, name, edit).await,
@@ -141,13 +139,7 @@ impl VolumeOperations {
             error
         })?;
         let manifest = read_manifest(&self.node.store, id).await?;
-        // A restore can follow a takeover at once, or end an attachment. Only an owner ages that loss.
-        let loss = manifest.last_write_loss;
-        if !loss.is_older_than(LOSS_REPLY_DELAY)
-            && self.volume_router.locate_volume(id, Placement::Local).await.is_ok()
-        {
-            self.node.runtime.sleep(LOSS_REPLY_DELAY).await;
-        }
+        self.resume_loss_aging(&manifest).await;
         Ok(RestoreVolumeResponse {
             backup_snapshot: require_snapshot(name, backup)?.name,
             volume: self.describe_result(&manifest, context.id).await,
@@ -190,9 +182,12 @@ impl VolumeOperations {
         edit: UserEdit,
     ) -> Result<VolumeInfo, ApiError> {
         let (id, _) = self.apply_user_edit(request_id, name, edit).await?;
-        Ok(self
-            .describe_result(&read_manifest(&self.node.store, id).await?.value, request_id)
-            .await)
+        let manifest = read_manifest(&self.node.store, id).await?;
+        // A change of the durability class releases the volume.
+        if manifest.owner.is_none() {
+            self.resume_loss_aging(&manifest).await;
+        }
+        Ok(self.describe_result(&manifest, request_id).await)
     }
 
     async fn describe_result(&self, manifest: &Manifest, request_id: RequestId) -> VolumeInfo {

@@ -685,7 +685,7 @@ fn jobs_end_and_name_the_volumes_whose_manifests_stay_unavailable() {
                 [
                     server.jobs.run_gc(GcRequest::default(), &|_| ()).await.unwrap().problems,
                     server.jobs.run_check(request, &|_| ()).await.unwrap().problems,
-                    server.jobs.run_schedules(&|_| ()).await.unwrap().problems,
+                    server.jobs.run_schedules(Duration::ZERO, &|_| ()).await.unwrap().problems,
                 ]
             });
             let reports = cluster.runtime.timeout(Duration::from_secs(400), run_jobs).await;
@@ -787,7 +787,7 @@ fn check_and_schedules_fail_on_falsely_empty_listings() {
         let run_jobs = async |server: Server| {
             let request = CheckRequest { volume: None, verify_data: true };
             let check = server.jobs.run_check(request, &|_| ()).await.map(drop);
-            [check, server.jobs.run_schedules(&|_| ()).await.map(drop)]
+            [check, server.jobs.run_schedules(Duration::ZERO, &|_| ()).await.map(drop)]
         };
         for result in cluster.nodes[0].call(run_jobs).await {
             assert_eq!(result.map_err(|error| error.code), Err(ErrorCode::Unavailable));

@@ -53,9 +53,10 @@ fn connections_survive_a_forward_step_of_the_stores_clock() {
     });
 }
 
+/// A limit: the write-back connection is open, so the paused owner may have acknowledged a later write.
 #[test]
 #[should_panic(expected = "the snapshot was refused although no write was lost")]
-fn snapshot_succeeds_in_a_failover_that_loses_nothing() {
+fn snapshot_succeeds_in_a_failover_with_a_flushed_write_back_connection() {
     run_cluster(3, async |cluster| {
         let client = cluster.connect_new_volumes(0, 1).await.remove(0);
         client.write(0, create_block(1)).await.unwrap();

@@ -3,18 +3,18 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use snapdisk_api::{CatalogError, RequestContext, RequestId};
-use snapdisk_catalog::{CreationConfig, Creator, WriteLossSource};
+use snapdisk_catalog::{CreationConfig, Creator, Precondition, UserEdit, WriteLossSource};
 use snapdisk_format::ExportToken;
+use snapdisk_format::envelope::Record;
 use snapdisk_format::manifest::Manifest;
-use snapdisk_format::write_loss::WriteLoss;
+use snapdisk_format::manifest::write_loss::{Committer, WriteLoss, WriteLossId};
 use snapdisk_records::{Versioned, read_manifest};
 use snapdisk_runtime::Instant;
 
 use crate::harness::*;
-
-const LEASE_DURATION: Duration = Duration::from_millis(1500);
-const SHORT_LEASE_DURATION: Duration = Duration::from_millis(600);
 
 /// An owner that has just committed the manifest, so that its loss has the recorded age.
 struct ManifestLossSource;
@@ -33,17 +33,13 @@ impl WriteLossSource for ManifestLossSource {
     }
 }
 
-/// Returns a manifest with a loss of age zero, whose owner had a lease of `lease_duration`.
-async fn create_manifest_with_loss(
-    cluster: &Cluster,
-    lease_duration: Duration,
-) -> Versioned<Manifest> {
+/// Returns a manifest with a loss of age zero.
+async fn create_manifest_with_loss(cluster: &Cluster) -> Versioned<Manifest> {
     let id = cluster.create_volume("v0").await.id;
     let mut manifest = read_manifest(&cluster.store, id).await.unwrap();
-    manifest.value.last_write_loss.record_owner_lease(lease_duration);
     let previous = manifest.value.clone();
     manifest.value.token = ExportToken(!previous.token.0);
-    manifest.value.record_write_loss(&previous, false);
+    manifest.value.record_write_loss(&previous, Committer::Owner { saves_all_writes: false });
     manifest
 }
 
@@ -51,7 +47,7 @@ fn create_creator(cluster: &Cluster) -> Creator {
     Creator::new(cluster.runtime.clone(), cluster.store.clone(), CreationConfig::default())
 }
 
-/// Reports whether the guard of an attempt accepts `manifest`, on a server with [`LEASE_DURATION`].
+/// Reports whether the guard of an attempt accepts `manifest`.
 async fn is_attempt_accepted(
     creator: &Creator,
     manifest: &Versioned<Manifest>,
@@ -70,29 +66,24 @@ async fn is_attempt_accepted(
 /// An owner can acknowledge a write until just before its takeover.
 #[test]
 fn only_the_age_of_a_loss_bounds_the_age_of_a_request() {
-    for (lease, later_lease) in
-        [(SHORT_LEASE_DURATION, LEASE_DURATION), (LEASE_DURATION, SHORT_LEASE_DURATION)]
-    {
-        run_cluster(1, async |cluster| {
-            let mut manifest = create_manifest_with_loss(cluster, lease).await;
-            manifest.value.last_write_loss.record_owner_lease(later_lease);
-            let creator = create_creator(cluster);
-            assert!(!is_attempt_accepted(&creator, &manifest, 1, 200).await);
-            assert!(!is_attempt_accepted(&creator, &manifest, 2, 500).await);
-            manifest.value.last_write_loss.add_age(Duration::from_millis(250));
-            assert!(is_attempt_accepted(&creator, &manifest, 3, 200).await);
-            assert!(!is_attempt_accepted(&creator, &manifest, 4, 500).await);
-            manifest.value.last_write_loss.add_age(Duration::from_millis(350));
-            assert!(is_attempt_accepted(&creator, &manifest, 5, 500).await);
-        });
-    }
+    run_cluster(1, async |cluster| {
+        let mut manifest = create_manifest_with_loss(cluster).await;
+        let creator = create_creator(cluster);
+        assert!(!is_attempt_accepted(&creator, &manifest, 1, 200).await);
+        assert!(!is_attempt_accepted(&creator, &manifest, 2, 500).await);
+        manifest.value.last_write_loss.add_age(Duration::from_millis(250));
+        assert!(is_attempt_accepted(&creator, &manifest, 3, 200).await);
+        assert!(!is_attempt_accepted(&creator, &manifest, 4, 500).await);
+        manifest.value.last_write_loss.add_age(Duration::from_millis(350));
+        assert!(is_attempt_accepted(&creator, &manifest, 5, 500).await);
+    });
 }
 
 /// A forced attach or detach does not wait for a lease.
 #[test]
 fn no_lease_proves_that_a_request_follows_the_end_of_an_attachment() {
     run_cluster(1, async |cluster| {
-        let mut manifest = create_manifest_with_loss(cluster, LEASE_DURATION).await;
+        let mut manifest = create_manifest_with_loss(cluster).await;
         manifest.value.last_write_loss.has_ended_attachment = true;
         assert!(!is_attempt_accepted(&create_creator(cluster), &manifest, 1, 10).await);
     });
@@ -101,7 +92,7 @@ fn no_lease_proves_that_a_request_follows_the_end_of_an_attachment() {
 #[test]
 fn retry_accepts_the_loss_that_its_first_attempt_has_accepted() {
     run_cluster(1, async |cluster| {
-        let mut manifest = create_manifest_with_loss(cluster, LEASE_DURATION).await;
+        let mut manifest = create_manifest_with_loss(cluster).await;
         manifest.value.last_write_loss.add_age(Duration::from_secs(1));
         let creator = create_creator(cluster);
         assert!(is_attempt_accepted(&creator, &manifest, 1, 0).await);
@@ -111,4 +102,34 @@ fn retry_accepts_the_loss_that_its_first_attempt_has_accepted() {
         assert!(is_attempt_accepted(&creator, &manifest, 1, 30_000).await);
         assert!(!is_attempt_accepted(&creator, &manifest, 2, 30_000).await);
     });
+}
+
+#[test]
+fn precondition_has_the_encoding_of_format_version_3() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum EncodedEdit {
+        CreateSnapshot { name: String, last_loss: Option<u64>, expected_token: Option<u64> },
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Message<T>(T);
+    impl<T: Serialize + DeserializeOwned> Record for Message<T> {
+        const MAGIC: [u8; 4] = *b"TEST";
+    }
+    let new_token = ExportToken(u64::MAX);
+    for (precondition, last_loss, expected_token) in [
+        (Precondition::None, None, None),
+        (Precondition::Token(new_token), None, Some(u64::MAX)),
+        (Precondition::LastLoss(WriteLossId::None), Some(0), None),
+        (Precondition::LastLoss(WriteLossId::Recorded { new_token }), Some(u64::MAX), None),
+    ] {
+        let edit = Message(UserEdit::CreateSnapshot {
+            name: "a".into(),
+            precondition,
+            is_temporary: false,
+        });
+        let encoded =
+            Message(EncodedEdit::CreateSnapshot { name: "a".into(), last_loss, expected_token });
+        assert_eq!(Message::<EncodedEdit>::decode("", &edit.encode("")).unwrap().0, encoded.0);
+        assert_eq!(Message::<UserEdit>::decode("", &encoded.encode("")).unwrap().0, edit.0);
+    }
 }

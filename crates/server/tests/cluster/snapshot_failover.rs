@@ -268,7 +268,7 @@ fn request_of_unproven_age_is_refused_only_while_it_may_precede_the_failover() {
     }
 }
 
-/// An open bug: such a request is indistinguishable from one that was sent after the failover.
+/// A limit: such a request is indistinguishable from one that was sent after the failover.
 #[test]
 #[should_panic(expected = "a delayed snapshot lacks an acknowledged write")]
 fn request_of_unproven_age_is_refused_after_a_long_delay_in_a_proxy() {
@@ -307,25 +307,75 @@ fn request_of_unproven_age_is_refused_after_a_pause_that_stops_the_clock_of_its_
     }
 }
 
+fn disable_background_schedules(config: &mut ServerConfig) {
+    config.maintenance.scan_interval = Duration::from_secs(3600);
+    config.maintenance.owned_scan_interval = Duration::from_secs(3600);
+}
+
+async fn set_snapshot_interval(cluster: &Cluster, interval_seconds: u64) {
+    let schedule = Some(SnapshotSchedule { interval_seconds, retention_seconds: 3600 });
+    let set_schedule = async move |server: Server| {
+        server
+            .volumes
+            .set_schedule(RequestId(100 + interval_seconds), "v0", SetScheduleRequest { schedule })
+            .await
+    };
+    cluster.nodes[1].call(set_schedule).await.unwrap();
+}
+
+/// Runs the schedules on server 1. Returns the counts of created snapshots and of problems.
+async fn run_schedules_with_age(cluster: &Cluster, age_seconds: u64) -> (u64, usize) {
+    let age = Duration::from_secs(age_seconds);
+    let run = async move |server: Server| server.jobs.run_schedules(age, &|_| ()).await;
+    let report = cluster.nodes[1].call(run).await.unwrap();
+    (report.created_snapshot_count, report.problems.len())
+}
+
+#[test]
+fn retried_run_of_the_schedules_reports_the_snapshot_of_its_first_attempt() {
+    run_configured_cluster(2, disable_background_schedules, async |cluster| {
+        let client = cluster.connect(0, &write_without_flush(cluster).await).await;
+        set_snapshot_interval(cluster, 1).await;
+        cluster.sleep(2.0).await;
+        client.write(0, create_block(2)).await.unwrap();
+        cluster.kill_node(0);
+        assert_eq!(run_schedules_with_age(cluster, 0).await, (1, 1));
+        set_snapshot_interval(cluster, 3600).await;
+        cluster.sleep(200.0).await;
+        assert_eq!(run_schedules_with_age(cluster, 210).await, (0, 1));
+        assert_eq!(run_schedules_with_age(cluster, 60).await, (0, 0));
+    });
+}
+
+#[test]
+fn long_run_of_the_schedules_ignores_a_failover_before_an_earlier_snapshot() {
+    run_configured_cluster(2, disable_background_schedules, async |cluster| {
+        let _client = cluster.connect(0, &write_without_flush(cluster).await).await;
+        set_snapshot_interval(cluster, 1).await;
+        cluster.kill_node(0);
+        cluster.sleep(80.0).await;
+        assert_eq!(run_schedules_with_age(cluster, 60).await, (1, 0));
+        cluster.sleep(700.0).await;
+        // The idle volume was released, so the recorded age of its loss is below the request's.
+        let loss = cluster.read_manifest("v0").await.last_write_loss;
+        assert!(!loss.is_older_than(Duration::from_secs(400)));
+        assert_eq!(run_schedules_with_age(cluster, 400).await, (1, 0));
+    });
+}
+
 #[test]
 fn run_of_the_schedules_names_a_volume_that_fails_over_during_it() {
     for should_fail_over in [true, false] {
         run_cluster(3, async |cluster| {
             let client = cluster.connect(0, &write_without_flush(cluster).await).await;
-            let schedule = Some(SnapshotSchedule { interval_seconds: 1, retention_seconds: 3600 });
-            let set_schedule = async move |server: Server| {
-                server
-                    .volumes
-                    .set_schedule(RequestId(1), "v0", SetScheduleRequest { schedule })
-                    .await
-            };
-            cluster.nodes[0].call(set_schedule).await.unwrap();
+            set_snapshot_interval(cluster, 1).await;
             cluster.sleep(2.0).await;
             client.write(0, create_block(2)).await.unwrap();
             if should_fail_over {
                 cluster.nodes[0].process.pause();
             }
-            let run = async |server: Server| server.jobs.run_schedules(&|_| ()).await;
+            let run =
+                async |server: Server| server.jobs.run_schedules(MAX_REQUEST_DELAY, &|_| ()).await;
             let report = cluster.nodes[1].call(run).await.unwrap();
             assert_eq!(report.created_snapshot_count, 1);
             assert_eq!(report.problems.len(), usize::from(should_fail_over));
@@ -336,20 +386,13 @@ fn run_of_the_schedules_names_a_volume_that_fails_over_during_it() {
 /// Server 1 starts a run of the schedules, and is paused. The owner then crashes with an unflushed
 /// write. After `delay_seconds`, server 2 gets a retry if `is_retried`, or else server 1 resumes.
 fn fail_over_during_delayed_schedule_run(delay_seconds: f64, is_retried: bool) {
-    let disable_background_schedules = |config: &mut ServerConfig| {
-        config.maintenance.scan_interval = Duration::from_secs(3600);
-        config.maintenance.owned_scan_interval = Duration::from_secs(3600);
-    };
     run_configured_cluster(3, disable_background_schedules, async |cluster| {
         let client = cluster.connect(0, &write_without_flush(cluster).await).await;
-        let schedule = Some(SnapshotSchedule { interval_seconds: 1, retention_seconds: 3600 });
-        let set_schedule = async move |server: Server| {
-            server.volumes.set_schedule(RequestId(1), "v0", SetScheduleRequest { schedule }).await
-        };
-        cluster.nodes[0].call(set_schedule).await.unwrap();
+        set_snapshot_interval(cluster, 1).await;
         cluster.sleep(2.0).await;
         client.write(0, create_block(2)).await.unwrap();
-        let run_schedules = async |server: Server| server.jobs.run_schedules(&|_| ()).await;
+        let run_schedules =
+            async |server: Server| server.jobs.run_schedules(MAX_REQUEST_DELAY, &|_| ()).await;
         let mut first_attempt = Box::pin(cluster.nodes[1].call(run_schedules));
         let timeout = Duration::from_millis(10);
         assert!(cluster.runtime.timeout(timeout, &mut first_attempt).await.is_err());
@@ -371,16 +414,13 @@ fn fail_over_during_delayed_schedule_run(delay_seconds: f64, is_retried: bool) {
     });
 }
 
-/// An open bug: a loss that is over 90 s old at its volume's snapshot is not reported.
 #[test]
-#[should_panic(expected = "the run did not report a lost write")]
 fn long_run_of_the_schedules_reports_an_early_failover() {
     fail_over_during_delayed_schedule_run(100.0, false);
+    fail_over_during_delayed_schedule_run(600.0, false);
 }
 
-/// An open bug: a loss is compared only with the duration of the last attempt.
 #[test]
-#[should_panic(expected = "the run did not report a lost write")]
 fn retried_run_of_the_schedules_reports_a_failover_during_its_first_attempt() {
     fail_over_during_delayed_schedule_run(10.0, true);
 }
@@ -392,16 +432,66 @@ fn run_of_the_schedules_reports_a_failover_that_is_a_minute_old() {
 
 #[test]
 fn loss_of_a_volume_that_was_released_at_once_stops_refusing_requests() {
-    run_cluster(2, async |cluster| {
+    run_configured_cluster(2, disable_background_schedules, async |cluster| {
         write_without_flush(cluster).await;
         cluster.kill_node(0);
         cluster.sleep(5.0).await;
         assert_eq!(send_call(cluster, 1, Call::Restore, RequestId(1)).await, Ok(()));
-        assert_eq!(cluster.get_owner_name("v0").await, None);
-        cluster.sleep(400.0).await;
-        assert_eq!(cluster.get_owner_name("v0").await, None);
+        cluster.sleep(70.0).await;
         assert_eq!(send_call(cluster, 1, Call::Fork, create_unproven_attempt(2)).await, Ok(()));
+        cluster.sleep(330.0).await;
+        assert_eq!(cluster.get_owner_name("v0").await, None);
+        assert_eq!(send_call(cluster, 1, Call::Fork, create_unproven_attempt(3)).await, Ok(()));
     });
+}
+
+#[test]
+fn failover_without_a_write_back_connection_refuses_no_request() {
+    for (call, had_write_back_connection) in
+        CALLS.into_iter().flat_map(|call| [(call, false), (call, true)])
+    {
+        run_cluster(3, async |cluster| {
+            let manifest = cluster.create_volume("v0").await;
+            if had_write_back_connection {
+                cluster.connect(0, &get_write_back_name(&manifest)).await.disconnect().await;
+            }
+            send_call(cluster, 0, Call::Snapshot, RequestId(0)).await.unwrap();
+            let client = cluster.connect(0, "v0").await;
+            client.write(0, create_block(1)).await.unwrap();
+            cluster.nodes[0].process.pause();
+            assert_eq!(send_call(cluster, 1, call, create_unproven_attempt(1)).await, Ok(()));
+            let current = cluster.read_manifest("v0").await;
+            assert_ne!(current.token, manifest.token);
+            let export_name = match call {
+                Call::Fork => "copy-1".to_owned(),
+                _ => format!("v0@{}", current.snapshots.last().unwrap().name),
+            };
+            let block = cluster.connect(1, &export_name).await.read(0, BLOCK_BYTES).await.unwrap();
+            assert!(block == create_block(1));
+        });
+    }
+}
+
+#[test]
+fn failover_refuses_a_request_while_the_write_cache_has_a_write() {
+    let delay_write_back =
+        |config: &mut ServerConfig| config.engine.write_back_delay = Duration::from_secs(10);
+    for is_connection_reset in [false, true] {
+        run_configured_cluster(3, delay_write_back, async |cluster| {
+            let manifest = cluster.create_volume("v0").await;
+            cluster.connect(0, "v0").await.disconnect().await;
+            assert!(cluster.read_manifest("v0").await.is_write_cache_disabled);
+            let client = cluster.connect(0, &get_write_back_name(&manifest)).await;
+            client.write(0, create_block(1)).await.unwrap();
+            if is_connection_reset {
+                drop(client);
+                // This commit finds no write-back session, and does not save the write.
+                set_snapshot_interval(cluster, 0).await;
+            }
+            cluster.kill_node(0);
+            assert_eq!(send_call(cluster, 1, Call::Snapshot, RequestId(2)).await, REFUSAL);
+        });
+    }
 }
 
 #[test]
@@ -667,6 +757,8 @@ fn reading_from_before_a_takeover_does_not_cover_the_next_loss() {
             let attempt = create_observed_attempt(cluster, 0, 1).await;
             for _ in 0..2 {
                 cluster.connect(0, "v0").await.disconnect().await;
+                let export_name = get_write_back_name(&cluster.read_manifest("v0").await);
+                cluster.connect(0, &export_name).await.write(0, create_block(2)).await.unwrap();
                 cluster.kill_node(0);
                 cluster.nodes[0] = cluster.start_node(0).await;
             }

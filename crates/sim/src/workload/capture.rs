@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use futures::future::maybe_done;
 use parking_lot::Mutex;
-use snapdisk_api::{ApiError, ErrorCode, ObservedLoss, RequestContext};
-use snapdisk_catalog::{get_pending_loss_id, has_recent_write_loss};
+use snapdisk_api::{ApiError, ErrorCode, LossReadingId, ObservedLoss, RequestContext};
+use snapdisk_catalog::has_recent_write_loss;
 use snapdisk_format::Epoch;
 use snapdisk_format::manifest::Manifest;
-use snapdisk_format::write_loss::WriteLoss;
+use snapdisk_format::manifest::write_loss::WriteLoss;
 use snapdisk_runtime::Instant;
 use snapdisk_server::Server;
 use snapdisk_workload::{CacheMode, SnapshotKey};
@@ -56,12 +56,13 @@ impl Workload {
             .filter(|manifest| manifest.attachment.is_none())
             .and_then(|manifest| find_lease(manifest.owner?.log));
         let default_lease = self.cluster.config.server.engine.lease_duration;
-        // Of the owner that caused the last loss, and of the servers that receive an attempt.
-        let min_lease = Mutex::new(last_loss.limit_lease_duration(Duration::MAX));
+        // The shortest lease of the servers that receive an attempt.
+        let min_lease = Mutex::new(Duration::MAX);
         let is_clock_trusted = self.cluster.config.server.engine.is_clock_trusted;
         // A restarted owner can refuse the call before its takeover has changed the token.
         let first_manifest = find_manifest();
-        let pending_loss_id = first_manifest.as_ref().map(get_pending_loss_id);
+        let pending_loss_id =
+            first_manifest.as_ref().map(|it| LossReadingId::Pending { ended_token: it.token.0 });
         let is_loss_pending = Arc::new(AtomicBool::new(false));
         let mut outcome = pin!(maybe_done(self.call_idempotent_api(|server| {
             let lease = find_lease(server.get_statistics().engine.log).unwrap_or(default_lease);

@@ -434,7 +434,7 @@ impl Round<'_> {
                 Some(SnapshotSchedule { interval_seconds, retention_seconds: RETENTION_SECONDS });
             self.call_server(async move |server, id, name| {
                 server.volumes.set_schedule(id, &name, SetScheduleRequest { schedule }).await?;
-                server.jobs.run_schedules(&|_| ()).await
+                server.jobs.run_schedules(Duration::ZERO, &|_| ()).await
             })
             .await?;
             let count = store.find_manifest(&self.name)?.iterate_visible_snapshots().count();
@@ -523,7 +523,10 @@ impl Round<'_> {
             self.create_snapshot(&format!("manual-{index}")).await?;
         }
         runtime.sleep(Duration::from_secs(2 * interval_seconds)).await;
-        self.call_server(async |server, _, _| server.jobs.run_schedules(&|_| ()).await).await?;
+        self.call_server(async |server, _, _| {
+            server.jobs.run_schedules(Duration::ZERO, &|_| ()).await
+        })
+        .await?;
         let snapshots = store.find_manifest(&self.name)?.snapshots;
         let is_created = snapshots.iter().any(|snapshot| snapshot.kind == SnapshotKind::Scheduled);
         assert!(is_created, "{} gets no scheduled snapshot at max_snapshot_count", self.name);

@@ -358,6 +358,7 @@ impl Volume {
             runtime.sleep_until(earlier_lease_expiry).await;
         }
         self.0.state.update(|state| state.record_exclusivity(&mut next, runtime.now()));
+        self.0.state.update(|state| state.record_write_cache(&mut next));
         if next != manifest.value {
             next.advance_version(runtime);
             next.record_superseded_result(&manifest);

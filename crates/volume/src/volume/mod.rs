@@ -26,8 +26,8 @@ use std::time::Duration;
 
 use snapdisk_blockmap::reader::VolumeReader;
 use snapdisk_format::log::BatchRecord;
+use snapdisk_format::manifest::write_loss::WriteLoss;
 use snapdisk_format::manifest::{Durability, Manifest};
-use snapdisk_format::write_loss::WriteLoss;
 use snapdisk_format::{Epoch, VolumeId};
 use snapdisk_log::Log;
 use snapdisk_log::lease::{Fenced, Lease};

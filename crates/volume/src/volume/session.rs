@@ -6,8 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use snapdisk_format::manifest::{ClientConnection, GatewayPosition, IoLimits, WriteHash};
 use snapdisk_format::{AttachmentId, ExportToken, WriteSequence};
 
+use super::checkpoint::keep_manifest;
 use super::state::State;
-use super::{DetachKind, Reply, Volume, VolumeError};
+use super::{DetachKind, Reply, UpdateKind, Volume, VolumeError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SessionKind {
@@ -34,6 +35,8 @@ pub struct Session {
     link_number: u64,
     /// Changed only while the volume's state is locked.
     is_writer: AtomicBool,
+    /// The session is plain, and may acknowledge a write before it is durable.
+    is_write_back: bool,
 }
 
 impl SessionKind {
@@ -62,14 +65,16 @@ impl SessionKind {
 
 impl Volume {
     pub async fn open_session(&self, kind: SessionKind) -> Result<Session, VolumeError> {
-        self.open_connection_session(kind, None).await
+        self.open_connection_session(kind, None, !kind.is_gateway()).await
     }
 
     /// After a release, `connection` counts as a user of the volume on the next owner too.
+    /// Without `is_write_back`, the caller must set FUA on each write of a plain session.
     pub async fn open_connection_session(
         &self,
         kind: SessionKind,
         connection: Option<&ClientConnection>,
+        is_write_back: bool,
     ) -> Result<Session, VolumeError> {
         let open = |state: &mut State| {
             kind.check_validity(state)?;
@@ -81,10 +86,19 @@ impl Volume {
                 gateway => gateway,
             };
             state.add_session(kind.is_gateway());
+            if is_write_back {
+                state.add_write_back_session();
+            }
             let (connection_id, is_writer) = (connection.map(|it| it.id), AtomicBool::new(false));
             let link_number = state.get_link_number();
-            let session =
-                Session { volume: self.clone(), kind, connection_id, link_number, is_writer };
+            let session = Session {
+                volume: self.clone(),
+                kind,
+                connection_id,
+                link_number,
+                is_writer,
+                is_write_back,
+            };
             if let Some(connection) = connection {
                 state.connections.add_session(connection.clone());
                 if connection.has_written || state.connections.has_written(connection.id) {
@@ -97,6 +111,10 @@ impl Volume {
             self.0.state.update_when(|state| state.check_serving().map(|_| open(state))).await;
         if result.is_ok() && !kind.is_gateway() {
             self.end_exclusivity().await?;
+            if is_write_back && self.0.state.read(State::may_write_cache_be_disabled) {
+                self.0.context.runtime.mark_coverage("write_cache_enabled");
+                let Ok(()) = self.update_manifest(UpdateKind::Metadata, keep_manifest).await?;
+            }
         }
         // A replaced owner does not know the current token, and a gateway must not return to it.
         let result = self.confirm_reply(Reply::ManifestLookup, result).await?;
@@ -301,6 +319,9 @@ impl Drop for Session {
         let (is_gateway, is_writer) = (self.kind.is_gateway(), *self.is_writer.get_mut());
         self.volume.0.state.update(|state| {
             state.remove_session(is_gateway, is_writer, now);
+            if self.is_write_back {
+                state.remove_write_back_session();
+            }
             self.connection_id.inspect(|&id| state.connections.remove_session(id));
         });
     }

@@ -4,8 +4,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+use snapdisk_format::manifest::write_loss::{Committer, WriteLoss};
 use snapdisk_format::manifest::{GatewayPosition, Manifest, VolumeState};
-use snapdisk_format::write_loss::WriteLoss;
 use snapdisk_format::{EntryNumber, SegmentId, SegmentPosition, WriteSequence};
 use snapdisk_log::WritePosition;
 use snapdisk_records::Versioned;
@@ -232,7 +232,8 @@ impl State {
     /// Updates the last write loss in `next`, the successor of the current manifest.
     pub fn record_write_loss(&self, next: &mut Manifest, is_checkpoint: bool, now: Instant) {
         next.last_write_loss.add_age(now - self.manifest_stored_at);
-        next.record_write_loss(&self.manifest, is_checkpoint && !self.is_replay_pending);
+        let saves_all_writes = is_checkpoint && !self.is_replay_pending;
+        next.record_write_loss(&self.manifest, Committer::Owner { saves_all_writes });
     }
 
     /// Records that `manifest` is stored. `covered` is the end of its frozen writes, if it has any.
@@ -263,6 +264,7 @@ impl State {
             self.manifest = manifest;
         }
         self.may_be_exclusive = self.manifest.attachment.as_ref().is_some_and(|it| it.is_exclusive);
+        self.write_cache.may_be_disabled = self.manifest.is_write_cache_disabled;
         if !self.is_ended() {
             self.adopt_attachment(now);
         }

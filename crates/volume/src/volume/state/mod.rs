@@ -11,6 +11,7 @@ mod connections;
 #[cfg(test)]
 mod tests;
 mod users;
+mod write_cache;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
@@ -34,6 +35,7 @@ pub(super) use self::checkpoint::{CheckpointStatus, FrozenWrites};
 use self::connections::Connections;
 pub use self::users::GatewayAbsence;
 use self::users::Users;
+use self::write_cache::WriteCache;
 use super::error::VolumeError;
 use super::overlay::Overlay;
 use crate::config::EngineConfig;
@@ -54,6 +56,7 @@ pub(super) struct State {
     overlay: Overlay,
     is_replay_pending: bool,
     users: Users,
+    write_cache: WriteCache,
     pub connections: Connections,
     written_bytes: u64,
 
@@ -140,6 +143,7 @@ impl State {
             overlay,
             is_replay_pending: attachment.is_some_and(|attachment| attachment.is_replay_pending),
             users: Users::new(now),
+            write_cache: WriteCache::new(&manifest),
             connections: Connections::new(&manifest.connections),
             written_bytes: 0,
             applied: position,
