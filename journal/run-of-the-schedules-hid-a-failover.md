@@ -1,5 +1,7 @@
 # `snapshot run-schedules` hid a failover
 
+Superseded by [One rule for lost writes](one-rule-for-lost-writes.md).
+
 **Found by** an independent test of the core on real processes, by a model.
 
 **Symptom.** An owner acknowledged an unflushed write, and was paused. `snapshot run-schedules` waited for the takeover, and succeeded with a snapshot that lacked the write.
