@@ -43,6 +43,17 @@ The simulator's trace hash covers the time of every poll of every task. So equal
 | `ClockMonitor` | 200 of 200 |
 | Evidence | 200 of 200 |
 
+A seed below 200 still detects each of the 8 mutations in `abandoned-writes.toml`.
+
+The simulator has one thread, so it never reaches `EvidenceOutdated`. Unit tests cover that result, and fio checked that contention closes no connection.
+It wrote 4 KiB blocks for 4 s to `snapdisk dev --store-latency 1ms`, in 8 alternating runs of development builds on four cores. The machine was
+overloaded by other work, so the ranges would hide any small cost.
+
+| IOPS: median (range) | Callback | Evidence |
+|---|---|---|
+| One connection, random blocks, depth 512 | 27,700 (16,000 to 36,200) | 26,500 (13,700 to 43,400) |
+| Four connections, one block, depth 128 each | 48,800 (19,200 to 66,100) | 44,700 (21,600 to 82,400) |
+
 ## Two latency cliffs that remain
 
 | Cliff | Decision | Wait |
