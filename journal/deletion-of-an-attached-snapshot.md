@@ -1,5 +1,7 @@
 # The deletion of an attached snapshot failed its mount
 
+Superseded by [A durable hold keeps an attached snapshot](snapshot-holds.md).
+
 **Found by** an independent test of the clients, by a model.
 
 **Symptom.** `snapshot delete`, expiry and `volume delete --with-snapshots` succeeded under a gateway of that snapshot. It exited at its next

@@ -1,5 +1,7 @@
 # GC dropped a snapshot whose link had no lease yet
 
+Superseded by [A durable hold keeps an attached snapshot](snapshot-holds.md).
+
 **Found by** an independent test of [snapshot leases](deletion-of-an-attached-snapshot.md), by a model.
 
 **Symptom.** The store refused a link's first lease with status 503 until after `snapshot delete` and `gc`. Uncached reads of the mount then failed.

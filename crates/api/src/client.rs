@@ -160,6 +160,16 @@ impl Client {
         self.send_query(Method::DELETE, &get_snapshot_path(volume, snapshot)?, &()).await
     }
 
+    pub async fn list_holds(&self, volume: &str) -> Result<Vec<HoldInfo>> {
+        self.list_all(&get_volume_path(volume, "/holds")?).await
+    }
+
+    pub async fn release_hold(&self, volume: &str, id: &str) -> Result<()> {
+        validate_name("hold", id)?;
+        let path = get_volume_path(volume, &format!("/holds/{id}"))?;
+        self.send_query(Method::DELETE, &path, &()).await
+    }
+
     pub async fn diff_snapshots(
         &self,
         volume: &str,

@@ -22,6 +22,19 @@ pub struct SnapshotInfo {
     pub uri: String,
 }
 
+/// Keeps a snapshot's data for one gateway, also after the deletion of the snapshot or its volume.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HoldInfo {
+    pub id: String,
+    pub volume: String,
+    pub snapshot: String,
+    /// The snapshot has been deleted or has expired. Another one may have its name.
+    pub is_snapshot_deleted: bool,
+    /// The gateway's host and process. Null if the hold's object is damaged.
+    pub holder: Option<String>,
+    pub created_at_unix_seconds: Option<u64>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CreateSnapshotRequest {

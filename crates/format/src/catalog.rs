@@ -125,7 +125,8 @@ impl Pin {
 }
 
 /// States that a gateway served a snapshot at about `unix_seconds`. Until it expires, a collection
-/// keeps that snapshot even if it is retired.
+/// keeps that snapshot even if it is retired. It replaces a [`crate::snapshot_hold::SnapshotHold`] for
+/// gateways and collectors of format version 3.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SnapshotLease {
     pub volume: VolumeId,

@@ -6,6 +6,8 @@
 /// A variant is removed, with its checks, when rolling upgrades from the releases without it end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Feature {
+    /// Every collector keeps a snapshot that has a hold, so its gateway needs no lease.
+    SnapshotHolds,
     /// `volume set` changes a volume's sector size, and a gateway cannot.
     FixedSectorSize,
     /// [`crate::manifest::InheritedSettings::is_single_writer`].
@@ -16,6 +18,7 @@ impl Feature {
     /// Returns the first format version whose servers all support the feature.
     pub fn get_format_version(self) -> u16 {
         match self {
+            Self::SnapshotHolds => 4,
             Self::FixedSectorSize => 4,
             Self::SingleWriter => 4,
         }

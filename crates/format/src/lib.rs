@@ -13,6 +13,7 @@ pub mod manifest;
 pub mod page;
 pub mod request;
 pub mod root;
+pub mod snapshot_hold;
 pub mod working_set;
 
 pub use feature::Feature;

@@ -24,6 +24,7 @@ const MAX_LEARNED_SERVER_COUNT: usize = 32;
 
 // Released servers distinguish these refusals only by their messages.
 const MISSING_LOG_TEXT: &str = "its bucket has no log";
+const UNKNOWN_CALL_TEXT: &str = "cannot decode the request";
 const NEWER_FORMAT_TEXT: &str = "but this release reads only versions up to";
 const DELETION_TEXTS: [&str; 2] = ["the volume is in state", "the snapshot has been deleted"];
 
@@ -169,6 +170,19 @@ impl Cluster {
         result.unwrap_or_else(|error| Err(Refusal::Unavailable(error.to_string())))
     }
 
+    /// Like [`Self::call_server`], but returns `None` if the server rejects the call without decoding it.
+    pub async fn call_server_if_supported<T: DeserializeOwned>(
+        &self,
+        server: &Incarnation,
+        call: &Call,
+    ) -> Result<Option<(T, Connection)>, Refusal> {
+        match self.exchange_call(&server.address, Some(server.log), call, || {}).await {
+            Ok(result) => result.map(Some),
+            Err(error) if error.to_string().contains(UNKNOWN_CALL_TEXT) => Ok(None),
+            Err(error) => Err(Refusal::Unavailable(error.to_string())),
+        }
+    }
+
     async fn exchange_call<T: DeserializeOwned>(
         &self,
         address: &str,
@@ -189,8 +203,11 @@ impl Cluster {
             let result = result.map_err(|refusal| classify_refusal(call, refusal));
             Ok::<_, CallError>(result.map(|output| (output, handshake.into_connection())))
         };
-        // `Resolve` makes several store requests in sequence.
-        let factor = if matches!(call, Call::Resolve { .. }) { 2 } else { 1 };
+        // These calls make several store requests in sequence.
+        let factor = match call {
+            Call::Resolve { .. } | Call::OpenSnapshot { is_confirmed: false, .. } => 2,
+            _ => 1,
+        };
         self.runtime.timeout(self.call_timeout * factor, exchange).await?
     }
 

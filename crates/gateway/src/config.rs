@@ -6,8 +6,9 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use snapdisk_format::AttachmentId;
 use snapdisk_format::export::EndpointId;
+use snapdisk_format::snapshot_hold::SnapshotHold;
+use snapdisk_format::{AttachmentId, VolumeId};
 
 use crate::GatewayError;
 
@@ -16,6 +17,14 @@ use crate::GatewayError;
 pub trait ServerDiscovery: Debug + Send + Sync {
     /// Returns NBD addresses, or `None` after a failure.
     async fn discover_servers(&self) -> Option<Vec<String>>;
+}
+
+/// A host's list of the snapshot holds of its gateways, which outlives their processes.
+pub trait HoldRegistry: Debug + Send + Sync {
+    /// Records `hold`, which counts as dead once this value is dropped or its process has ended.
+    fn add_hold(&self, hold: SnapshotHold);
+    fn list_dead_holds(&self, volume: VolumeId) -> Vec<SnapshotHold>;
+    fn remove_hold(&self, hold: SnapshotHold);
 }
 
 #[derive(Clone, Debug)]
@@ -38,6 +47,8 @@ pub struct GatewayConfig {
     pub is_forced: bool,
     /// Attachments of this host whose gateways are dead. They are replaced without `is_forced`.
     pub dead_attachments: Vec<AttachmentId>,
+    /// Without it, only an operator releases the hold of a snapshot's gateway that has died.
+    pub hold_registry: Option<Arc<dyn HoldRegistry>>,
     /// Limits the writes that are not yet durable. A single larger request is still accepted.
     pub write_buffer_bytes: u32,
     /// The gateway fails when a request has been incomplete for this long, and no earlier one has
@@ -71,6 +82,7 @@ impl GatewayConfig {
             is_attachment_requested: Arc::default(),
             is_forced: false,
             dead_attachments: Vec::new(),
+            hold_registry: None,
             write_buffer_bytes: 192 << 20,
             stall_timeout: Self::DEFAULT_STALL_TIMEOUT,
             attach_timeout: Duration::from_secs(30),

@@ -9,12 +9,15 @@ use crate::cluster::Cluster;
 use crate::config::GatewayConfig;
 use crate::device::QueuedDevice;
 use crate::error::GatewayError;
+use crate::snapshot_hold::HoldState;
 
 pub(crate) struct Context<C> {
     pub runtime: Runtime,
     pub config: GatewayConfig,
     pub cluster: Cluster,
     pub export: Export,
+    /// `None` for a volume.
+    pub hold: Option<HoldState>,
     pub device: Arc<QueuedDevice<C>>,
 }
 

@@ -17,6 +17,7 @@ use crate::context::Context;
 use crate::device::QueuedDevice;
 use crate::error::GatewayError;
 use crate::resume_state::ResumeState;
+use crate::snapshot_hold::HoldState;
 use crate::supervisor;
 use crate::write_ring::{Recovered, SharedMemory, WriteRing};
 
@@ -96,8 +97,14 @@ impl<C: Completion + Send + 'static> Gateway<C> {
         if let Some((ring, recovered)) = ring {
             device.set_ring(ring, recovered)?;
         }
+        let hold = HoldState::register_hold(&runtime, &config, export);
+        // On a slow store, the lookup can use most of the timeout before the hold's PUT starts.
+        let deadline = match hold {
+            Some(_) => deadline.max(runtime.now() + config.call_timeout * 2),
+            None => deadline,
+        };
         let context =
-            Arc::new(Context { runtime: runtime.clone(), config, cluster, export, device });
+            Arc::new(Context { runtime: runtime.clone(), config, cluster, export, hold, device });
         let _supervisor = runtime.spawn(supervisor::supervise_links(context.clone(), owner));
         let wait_until_ready = async {
             if context.device.is_drained() {

@@ -19,12 +19,13 @@ mod gateway;
 mod link;
 mod queue;
 mod resume_state;
+mod snapshot_hold;
 mod statistics;
 mod supervisor;
 mod write_chain;
 mod write_ring;
 
-pub use config::{GatewayConfig, ServerDiscovery};
+pub use config::{GatewayConfig, HoldRegistry, ServerDiscovery};
 pub use device::QueuedDevice;
 pub use error::GatewayError;
 pub use gateway::{Gateway, StartMode};

@@ -93,8 +93,15 @@ async fn try_run_link(
     owner: &Incarnation,
     liveness: &Liveness,
 ) -> Result<Infallible, LinkError> {
-    let (opened, connection) =
-        context.cluster.call_server::<Opened>(owner, &Call::Open(context.export)).await?;
+    let Context { cluster, config, export, hold, .. } = context;
+    let held_link = match hold {
+        Some(hold) => hold.open_link(cluster, config, owner).await?,
+        None => None,
+    };
+    let (opened, connection) = match held_link {
+        Some(link) => link,
+        None => cluster.call_server::<Opened>(owner, &Call::Open(*export)).await?,
+    };
     let replayed_write_count = context.device.start_link(&opened)?;
     if replayed_write_count > 0 {
         context.runtime.mark_coverage("gateway_replay");

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use snapdisk_block::Completion;
 use snapdisk_format::manifest::Incarnation;
-use snapdisk_protocol::gateway::{Call, Export, Refusal};
+use snapdisk_protocol::gateway::{Call, Refusal};
 use snapdisk_runtime::Instant;
 
 use crate::cluster::{RETRY_BACKOFF, take_retry_delay};
@@ -18,6 +18,8 @@ use crate::link::{self, LinkError, Liveness};
 const PATH_PROBE_DELAY: Duration = Duration::from_secs(2);
 /// Allows for one retransmission of a SYN.
 const PATH_PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A snapshot's detach must also complete while the cluster is unreachable.
+const HOLD_RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) async fn supervise_links(
     context: Arc<Context<impl Completion + Send + 'static>>,
@@ -32,14 +34,28 @@ pub(crate) async fn supervise_links(
         () = context.device.wait_for_stall() => Err(context.create_stall_error()),
         () = wait_for_snapshot_detach(&context) => Ok(()),
     };
+    if let (Ok(()), Some(hold)) = (&outcome, &context.hold) {
+        let release = hold.release_all_holds(&context.cluster, &context.config);
+        if context.runtime.timeout(HOLD_RELEASE_TIMEOUT, release).await.is_err() {
+            tracing::warn!(
+                "no server released the hold of {} within {HOLD_RELEASE_TIMEOUT:?}; `snapdisk \
+                 snapshot release` or this host's next attach of that snapshot does",
+                context.config.target
+            );
+        }
+    }
     context.device.end_attachment(outcome);
 }
 
-/// No server keeps state for a snapshot, so its detach needs none.
+/// A snapshot has no owner, so its detach needs no link.
 async fn wait_for_snapshot_detach(context: &Context<impl Completion>) {
-    match context.export {
-        Export::Snapshot { .. } => context.device.wait_until_drained().await,
-        Export::Volume { .. } => std::future::pending().await,
+    let Some(hold) = &context.hold else { return std::future::pending().await };
+    tokio::select! {
+        biased;
+        () = context.device.wait_until_drained() => {}
+        () = hold.release_dead_holds(&context.cluster, &context.config) => {
+            context.device.wait_until_drained().await;
+        }
     }
 }
 
@@ -143,10 +159,11 @@ async fn replace_unresponsive_owner(
     liveness: &Liveness,
 ) -> Result<Incarnation, Refusal> {
     let Context { runtime, cluster, config, .. } = context;
-    if matches!(context.export, Export::Snapshot { .. }) {
+    if let Some(hold) = &context.hold {
         // `Open` reads the store, and every server offers itself for a snapshot. A search would
         // cancel each `Open` that takes longer than `heartbeat_timeout`.
-        runtime.timeout(config.call_timeout, liveness.wait_for_message()).await.ok();
+        let timeout = config.call_timeout * if hold.is_confirmed() { 1 } else { 2 };
+        runtime.timeout(timeout, liveness.wait_for_message()).await.ok();
     }
     loop {
         liveness.wait_until_idle(config.heartbeat_timeout).await;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 pub const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HostIdentity {
     boot_id: Option<String>,
     /// The value of `--host-id`. Nothing that the host can read by itself distinguishes it from a clone.

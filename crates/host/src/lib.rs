@@ -16,6 +16,7 @@ mod probe_lock;
 pub mod process;
 mod record;
 pub mod reload;
+mod snapshot_holds;
 mod socket_file;
 mod state;
 mod status;

@@ -247,14 +247,15 @@ impl Maintainer {
                     Ok(()) => checker.check_pin(manifest).await,
                     Err(error) => {
                         let missing_keys = checker.list_missing_segments(root).await;
-                        // Of a retired root without a lease, only a collection needs the table. Each
+                        // Of a retired root without a gateway, only a collection needs the table. Each
                         // of its forks reports the damage in the part that it uses.
                         let snapshot = id.and_then(|id| manifest.find_snapshot(id));
-                        let leases = &checker.inventories[&manifest.id].leases;
-                        let is_leased = !manifest.is_deletion_forced
-                            && leases.iter().any(|lease| Some(lease.snapshot) == *id);
+                        let Inventory { holds, leases, .. } = &checker.inventories[&manifest.id];
+                        let is_held = !manifest.is_deletion_forced
+                            && (holds.iter().any(|hold| Some(hold.snapshot) == *id)
+                                || leases.iter().any(|lease| Some(lease.snapshot) == *id));
                         if !*is_incremental
-                            && !is_leased
+                            && !is_held
                             && missing_keys.is_ok()
                             && snapshot.is_some_and(|snapshot| snapshot.is_retired)
                         {

@@ -24,7 +24,7 @@ use snapdisk_store::ListedObject;
 use crate::Maintainer;
 use crate::compaction::{CompactionRouter, create_tasks};
 use crate::inventory::Inventory;
-use crate::snapshot_leases::{find_open_snapshots, review_leases};
+use crate::snapshot_holds::review_holds;
 use crate::temporary::plan_temporary_expiry;
 use crate::usage::{Sharing, Usage, UsageReader};
 
@@ -51,8 +51,6 @@ pub struct Collection {
     pub report: GcReport,
     /// The version of the first manifest that was collected.
     pub version: Option<u64>,
-    /// A retired snapshot remains for a lease, whose expiry does not change the manifest.
-    pub has_leased_snapshot: bool,
     /// An estimate, for rate limits.
     pub request_count: u64,
     pub affected_volumes: AffectedVolumes,
@@ -399,14 +397,14 @@ impl Collector<'_> {
         self.delete_keys(&review.stale_pins.iter().flat_map(Pin::get_keys).collect::<Vec<_>>())
             .await?;
         let unix_time = self.maintainer.runtime.get_unix_time();
-        let leases = review_leases(self.router, &self.manifest, &inventory.leases, unix_time).await;
-        self.delete_keys(&leases.stale_keys).await?;
-        self.collection.has_leased_snapshot |= !leases.leased_snapshots.is_empty();
+        let holds = review_holds(self.router, &self.manifest, inventory, unix_time).await;
+        self.delete_keys(&holds.stale_keys).await?;
         let mut dropped_ids = review.unpinned_snapshots;
-        dropped_ids.retain(|id| !leases.leased_snapshots.contains(id));
-        let open_ids = find_open_snapshots(self.router, &self.manifest, &dropped_ids).await;
-        self.collection.has_leased_snapshot |= !open_ids.is_empty();
-        dropped_ids.retain(|id| !open_ids.contains(id));
+        let held_count = dropped_ids.extract_if(.., |id| holds.held_snapshots.contains(id)).count();
+        if held_count > 0 {
+            self.maintainer.runtime.mark_coverage("gc_held_snapshot_kept");
+            self.collection.report.held_volumes.insert(self.manifest.name.clone());
+        }
         let mut are_unknown_roots_dropped = self.manifest.state == VolumeState::Discarded
             && review.stale_pins.len() == inventory.pins.len();
         if !self.is_dry_run && (are_unknown_roots_dropped || !dropped_ids.is_empty()) {

@@ -8,6 +8,7 @@ use snapdisk_format::keys::{
     get_working_set_key, parse_object_key,
 };
 use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_format::snapshot_hold::SnapshotHold;
 use snapdisk_format::{Epoch, ObjectId, SegmentId, SegmentPosition, VolumeId};
 use snapdisk_records::ObjectError;
 use snapdisk_store::{CompleteListing, ListedObject, Store};
@@ -18,6 +19,7 @@ pub(crate) struct Inventory {
     pub pins: Vec<Pin>,
     /// Those of `pins` that have only one of their two objects.
     pub incomplete_pins: Vec<Pin>,
+    pub holds: Vec<SnapshotHold>,
     pub leases: Vec<SnapshotLease>,
     pub working_set: Option<ListedObject>,
     /// The origin marker, the version record and the copy of the snapshots.
@@ -45,6 +47,8 @@ impl Inventory {
                 inventory.segment_sizes.insert(segment, object.size_bytes);
             } else if let Some(pin) = Pin::parse_key(&object.key) {
                 *pin_object_counts.entry(pin).or_default() += 1;
+            } else if let Some(hold) = SnapshotHold::parse_key(&object.key) {
+                inventory.holds.push(hold);
             } else if let Some(lease) = SnapshotLease::parse_key(&object.key) {
                 inventory.leases.push(lease);
             } else if object.key == get_working_set_key(volume) {

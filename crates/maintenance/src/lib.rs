@@ -17,7 +17,7 @@ mod history;
 mod inventory;
 mod pins;
 mod policy;
-mod snapshot_leases;
+mod snapshot_holds;
 mod space;
 mod temporary;
 mod throttle;

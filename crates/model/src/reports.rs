@@ -1,5 +1,6 @@
 //! The results of maintenance operations.
 
+use std::collections::BTreeSet;
 use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,9 @@ pub struct GcReport {
     pub rewritten_bytes: u64,
     pub deleted_object_count: u64,
     pub deleted_bytes: u64,
+    /// The volumes whose deleted snapshots remain only for gateways, which may have died.
+    #[serde(default)]
+    pub held_volumes: BTreeSet<String>,
     /// The volumes that could not be collected.
     pub problems: Vec<Problem>,
 }
@@ -22,6 +26,7 @@ impl AddAssign for GcReport {
         self.rewritten_bytes += other.rewritten_bytes;
         self.deleted_object_count += other.deleted_object_count;
         self.deleted_bytes += other.deleted_bytes;
+        self.held_volumes.extend(other.held_volumes);
         self.problems.extend(other.problems);
     }
 }

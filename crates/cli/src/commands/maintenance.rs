@@ -34,11 +34,17 @@ pub async fn run_gc(arguments: GcArguments, options: &ClientOptions) -> Result<(
     let [rewritten, deleted] =
         if request.dry_run { ["Would rewrite", "Would delete"] } else { ["Rewritten", "Deleted"] };
     let printed = options.print(&report, |report| {
-        format_fields([
+        let fields = format_fields([
             ("Volumes", report.volume_count.to_string()),
             (rewritten, format_size(report.rewritten_bytes)),
             (deleted, format_objects(report.deleted_object_count, report.deleted_bytes)),
-        ])
+        ]);
+        let notes = report.held_volumes.iter().map(|name| {
+            format!(
+                "\nGateways hold deleted snapshots of {name}; see `snapdisk snapshot holds {name}`."
+            )
+        });
+        fields + &notes.collect::<String>()
     });
     report_problems("garbage collection failed", &report.problems).and(printed)
 }

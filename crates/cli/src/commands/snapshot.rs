@@ -5,7 +5,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use serde_json::json;
 use snapdisk_api::{
-    CreateSnapshotRequest, SetScheduleRequest, SnapshotInfo, SnapshotSchedule, TokenCondition,
+    CreateSnapshotRequest, HoldInfo, SetScheduleRequest, SnapshotInfo, SnapshotSchedule,
+    TokenCondition,
 };
 
 use crate::arguments::SnapshotName;
@@ -23,8 +24,18 @@ pub enum Command {
         #[arg(long, value_name = "TOKEN")]
         expected_token: Option<String>,
     },
-    /// List a volume's snapshots, oldest first
+    /// List a volume's snapshots, oldest first, and the holds of their gateways
     List { name: String },
+    /// List the holds that keep snapshots for their gateways, also of a deleted volume
+    Holds { name: String },
+    /// Release the holds of dead gateways, so that gc can free their deleted snapshots
+    #[command(after_help = "Example:\n  snapdisk snapshot release work 5f0c2a9e41d7b386")]
+    Release {
+        name: String,
+        /// An identifier that `snapshot holds` prints
+        #[arg(value_name = "HOLD", required = true)]
+        ids: Vec<String>,
+    },
     /// Delete a snapshot; its forks are not affected
     Delete {
         #[arg(value_name = "NAME@SNAPSHOT")]
@@ -76,12 +87,37 @@ pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
             options.print(&snapshot, |_| format!("Created snapshot {name}.\nURI: {}", snapshot.uri))
         }
         Command::List { name } => {
-            options.print(&client.list_snapshots(&name).await?, |snapshots| {
-                format_table(
+            let (snapshots, holds) = tokio::join!(client.list_snapshots(&name), async {
+                if options.json { Ok(Vec::new()) } else { client.list_holds(&name).await }
+            });
+            options.print(&snapshots?, |snapshots| {
+                let table = format_table(
                     ["SNAPSHOT", "SIZE", "KIND", "CREATED", "URI"],
                     snapshots.iter().map(format_snapshot),
-                )
+                );
+                match &holds {
+                    Ok(holds) if holds.is_empty() => table,
+                    Ok(holds) => format!("{table}\n\n{}", format_holds(holds)),
+                    // A server of format version 3 has no such call.
+                    Err(error) => format!("{table}\n\nCannot list the holds: {error}"),
+                }
             })
+        }
+        Command::Holds { name } => {
+            options.print(&client.list_holds(&name).await?, |holds| format_holds(holds))
+        }
+        Command::Release { name, ids } => {
+            let holds = client.list_holds(&name).await?;
+            for id in &ids {
+                ensure!(
+                    holds.iter().any(|hold| hold.id == *id),
+                    "volume {name} has no hold {id:?}; `snapdisk snapshot holds {name}` lists them"
+                );
+            }
+            for id in &ids {
+                client.release_hold(&name, id).await?;
+            }
+            options.print(&json!({ "released": ids }), |_| format!("Released {}.", ids.join(", ")))
         }
         Command::Delete { name } => {
             client.delete_snapshot(&name.volume, &name.snapshot).await?;
@@ -126,6 +162,19 @@ fn format_snapshot(snapshot: &SnapshotInfo) -> [String; 5] {
         format_time(snapshot.created_at_unix_seconds),
         snapshot.uri.clone(),
     ]
+}
+
+fn format_holds(holds: &[HoldInfo]) -> String {
+    let format_hold = |hold: &HoldInfo| {
+        let suffix = if hold.is_snapshot_deleted { " (deleted)" } else { "" };
+        [
+            hold.id.clone(),
+            format!("{}@{}{suffix}", hold.volume, hold.snapshot),
+            hold.created_at_unix_seconds.map_or("unknown".to_owned(), format_time),
+            hold.holder.as_deref().unwrap_or("unknown").escape_debug().to_string(),
+        ]
+    };
+    format_table(["HOLD", "SNAPSHOT", "SINCE", "HOLDER"], holds.iter().map(format_hold))
 }
 
 pub fn format_schedule(schedule: Option<SnapshotSchedule>) -> String {

@@ -20,6 +20,7 @@ mod replicated;
 mod resume;
 mod sector_size;
 mod shared_process;
+mod snapshot_holds;
 mod socket;
 
 use std::time::Duration;

@@ -9,6 +9,7 @@ use super::discovery::ApiDiscovery;
 use super::export_record::identify_endpoint;
 use super::options::AttachOptions;
 use crate::identity::get_host_name;
+use crate::snapshot_holds::HoldDirectory;
 
 pub fn create_config(options: &AttachOptions, mut servers: Vec<String>) -> GatewayConfig {
     // Every gateway would otherwise send its calls to the same server.
@@ -23,6 +24,10 @@ pub fn create_config(options: &AttachOptions, mut servers: Vec<String>) -> Gatew
             .then(|| Arc::new(ApiDiscovery(options.cluster.clone())) as _),
         endpoint: identify_endpoint(options.socket.as_deref()),
         is_forced: options.is_forced,
+        hold_registry: Some(Arc::new(HoldDirectory::new(
+            options.records.get_path().join("holds"),
+            options.host.clone(),
+        ))),
         dead_attachments: options.records.find_dead_attachments(
             &target,
             &options.host,

@@ -11,6 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Deserializer, Serialize};
 pub use snapdisk_block::{MAX_DATA_RANGES_QUERY_BYTES, Query, QueryKind, WriteKind};
 use snapdisk_format::manifest::{Incarnation, SectorSizeRecord, WriteHash};
+use snapdisk_format::snapshot_hold::SnapshotHold;
 use snapdisk_format::{AttachmentId, ExportToken, LogId, SnapshotId, VolumeId};
 
 pub use frame::{FrameReader, FrameWriter};
@@ -37,6 +38,11 @@ pub enum Call {
     /// Only for the server that `Locate` returned. Ends the attachment's earlier link, and returns
     /// [`Opened`].
     Open(Export),
+    /// Like `Open` for a snapshot. Unless an earlier success has made the hold `is_confirmed`, the
+    /// server first stores it. A server of format version 3 rejects this call and the next.
+    OpenSnapshot { hold: SnapshotHold, holder: String, is_confirmed: bool },
+    /// Returns `()`, also if the hold does not exist.
+    ReleaseHold(SnapshotHold),
     /// Returns `padding`, to show that large packets pass both ways.
     Echo { export: Export, padding: String },
     /// Returns `()`. Only for a cluster that reports [`Resolved::sector_size`].

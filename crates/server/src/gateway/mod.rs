@@ -6,26 +6,26 @@ mod discovery;
 mod link;
 mod refusal;
 mod sector_size;
+mod snapshot;
 mod snapshot_lease;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use snapdisk_api::{Access, ApiError, ErrorCode, Grant, split_snapshot_name};
-use snapdisk_blockmap::reader::SnapshotReader;
 use snapdisk_catalog::{find_content_source, find_snapshot};
 use snapdisk_cluster::{
     IfOwnerless, MoveVolume, Node, OwnerError, Phase, Placement, VolumeLocation,
 };
 use snapdisk_format::manifest::Incarnation;
-use snapdisk_format::{LogId, VolumeId};
+use snapdisk_format::{AttachmentId, LogId, VolumeId};
 use snapdisk_nbd::ServerHandshake;
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_protocol::encode_message;
 use snapdisk_protocol::gateway::{
-    AttachRequest, Attached, Call, Export as ExportId, Refusal, Resolved,
+    AttachRequest, Attached, Call, Export as ExportId, Opened, Refusal, Resolved,
 };
-use snapdisk_records::{read_manifest, read_snapshot_source};
+use snapdisk_records::read_manifest;
 use snapdisk_runtime::Task;
 use snapdisk_volume::volume::{Reply, SessionKind};
 use tokio::sync::OwnedSemaphorePermit;
@@ -39,7 +39,7 @@ use discovery::sample_server_addresses;
 use link::{get_progress, serve_link};
 use refusal::{convert_api_error, convert_attachment_error, convert_volume_error};
 pub(crate) use sector_size::RecordSectorSize;
-use snapshot_lease::{acquire_lease, find_served_snapshot};
+use snapshot::{open_held_snapshot, open_leased_snapshot, release_hold};
 
 /// A gateway calls other servers meanwhile, and so prefers one with a lease for its snapshot.
 const LOCATE_DELAY_WITHOUT_LEASE: Duration = Duration::from_secs(2);
@@ -58,7 +58,7 @@ async fn probe_store(node: &Node, volume: VolumeId) -> bool {
 /// The resources that a link holds until it closes.
 struct LinkGuard {
     _permit: OwnedSemaphorePermit,
-    _lease_renewal: Option<Task<()>>,
+    _snapshot_task: Option<Task<()>>,
 }
 
 pub(crate) struct GatewayService {
@@ -129,9 +129,11 @@ impl GatewayService {
             Call::Relocate { export, unreachable } => {
                 let relocate = async {
                     let is_allowed = is_relocation_allowed(&self.node, grant, export).await;
-                    if !is_allowed.map_err(convert_api_error)? {
+                    if !is_allowed.map_err(convert_api_error)?
+                        && let ExportId::Volume { volume, attachment } = export
+                    {
                         // Only the owner tells a gateway that its attachment has ended.
-                        self.open_source(export).await?;
+                        self.open_volume(volume, attachment).await?;
                         return Err(Refusal::Unavailable(format!("cannot confirm {export:?}")));
                     }
                     let result = self.relocate_export(export, unreachable).await;
@@ -150,30 +152,37 @@ impl GatewayService {
                 encode_message(&Box::pin(route_request).await)
             }
             Call::Echo { padding, .. } => encode_message(&Ok::<_, Refusal>(padding)),
-            Call::Open(id) => {
-                let open = async {
-                    let permit = self.context.registry.reserve_connection();
-                    let permit = permit.map_err(|error| Refusal::Unavailable(error.message))?;
-                    let started_at = self.node.runtime.now();
-                    let source = self.open_source(id).await?;
-                    let _lease_renewal = match id {
-                        ExportId::Snapshot { volume, snapshot } => {
-                            Some(acquire_lease(&self.node, volume, snapshot, started_at).await)
-                        }
-                        ExportId::Volume { .. } => None,
-                    };
-                    let guard = LinkGuard { _permit: permit, _lease_renewal };
-                    tracing::info!(export = ?id, credential = grant.name, peer, "a gateway connected");
-                    let resources = self.context.exports.clone();
-                    let export = Export::create_for_gateway(resources, source);
-                    Ok::<_, Refusal>((get_progress(&export).await?, (export, guard)))
-                };
-                let result = open.await;
-                let response = encode_message(&result.as_ref().map(|(progress, _)| progress));
-                return (response, result.ok().map(|(_, opened)| opened));
+            Call::ReleaseHold(hold) => encode_message(&release_hold(&self.node.store, hold).await),
+            Call::Open(_) | Call::OpenSnapshot { .. } => {
+                let result = Box::pin(self.open_link(&call)).await;
+                if result.is_ok() {
+                    tracing::info!(?call, credential = grant.name, peer, "a gateway connected");
+                }
+                let response = encode_message(&result.as_ref().map(|(opened, _)| opened));
+                return (response, result.ok().map(|(_, link)| link));
             }
         };
         (response, None)
+    }
+
+    async fn open_link(&self, call: &Call) -> Result<(Opened, (Export, LinkGuard)), Refusal> {
+        let permit = self.context.registry.reserve_connection();
+        let _permit = permit.map_err(|error| Refusal::Unavailable(error.message))?;
+        let wrap_snapshot = |(reader, task)| (ExportSource::Snapshot(reader), Some(task));
+        let (source, _snapshot_task) = match *call {
+            Call::Open(ExportId::Volume { volume, attachment }) => {
+                (self.open_volume(volume, attachment).await?, None)
+            }
+            Call::Open(ExportId::Snapshot { volume, snapshot }) => {
+                wrap_snapshot(open_leased_snapshot(&self.node, volume, snapshot).await?)
+            }
+            Call::OpenSnapshot { hold, ref holder, is_confirmed } => {
+                wrap_snapshot(open_held_snapshot(&self.node, hold, holder, is_confirmed).await?)
+            }
+            _ => unreachable!("{call:?} opens no link"),
+        };
+        let export = Export::create_for_gateway(self.context.exports.clone(), source);
+        Ok((get_progress(&export).await?, (export, LinkGuard { _permit, _snapshot_task })))
     }
 
     async fn resolve_target(&self, target: &str) -> Result<Resolved, ApiError> {
@@ -258,34 +267,18 @@ impl GatewayService {
         Ok(target)
     }
 
-    async fn open_source(&self, export: ExportId) -> Result<ExportSource, Refusal> {
-        match export {
-            ExportId::Volume { volume, attachment } => {
-                let volume = self.context.cluster.router.get_owned_volume(volume).await.map_err(
-                    |error| match error {
-                        OwnerError::Retry(_) => Refusal::NotOwner,
-                        OwnerError::Failed(error) => convert_attachment_error(error),
-                    },
-                )?;
-                let session = volume.open_session(SessionKind::Gateway { attachment }).await;
-                Ok(ExportSource::Volume(session.map_err(convert_volume_error)?))
-            }
-            ExportId::Snapshot { volume, snapshot: id } => {
-                let mut manifest = read_snapshot_source(&self.node.store, volume).await;
-                // The copy omits retired snapshots, so only the manifest proves that `id` is dropped.
-                if manifest.as_ref().is_ok_and(|source| source.find_snapshot(id).is_none()) {
-                    manifest = Box::pin(read_manifest(&self.node.store, volume)).await;
-                }
-                let manifest = manifest.map_err(|error| convert_attachment_error(error.into()))?;
-                let snapshot =
-                    Box::pin(find_served_snapshot(&self.node.store, &manifest, id)).await?;
-                Ok(ExportSource::Snapshot(SnapshotReader::new(
-                    self.node.object_cache.clone(),
-                    volume,
-                    snapshot,
-                )))
-            }
-        }
+    async fn open_volume(
+        &self,
+        volume: VolumeId,
+        attachment: AttachmentId,
+    ) -> Result<ExportSource, Refusal> {
+        let volume = self.context.cluster.router.get_owned_volume(volume).await;
+        let volume = volume.map_err(|error| match error {
+            OwnerError::Retry(_) => Refusal::NotOwner,
+            OwnerError::Failed(error) => convert_attachment_error(error),
+        })?;
+        let session = volume.open_session(SessionKind::Gateway { attachment }).await;
+        Ok(ExportSource::Volume(session.map_err(convert_volume_error)?))
     }
 
     /// Displacing another host or a plain writer is an administrative operation.

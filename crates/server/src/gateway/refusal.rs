@@ -23,6 +23,10 @@ pub(super) fn convert_attachment_error(error: ApiError) -> Refusal {
     }
 }
 
+pub(super) fn convert_store_error(error: impl std::error::Error) -> Refusal {
+    Refusal::Unavailable(error.to_string())
+}
+
 pub(super) fn convert_volume_error(error: VolumeError) -> Refusal {
     match error {
         VolumeError::Released | VolumeError::Fenced => Refusal::NotOwner,

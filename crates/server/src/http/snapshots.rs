@@ -4,7 +4,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use snapdisk_api::{
-    Access, ChangedRange, CreateSnapshotRequest, Grant, Page, PageRequest, RequestId,
+    Access, ChangedRange, CreateSnapshotRequest, Grant, HoldInfo, Page, PageRequest, RequestId,
     SetScheduleRequest, SnapshotInfo, VolumeInfo, WriteLossInfo,
 };
 use utoipa_axum::router::OpenApiRouter;
@@ -20,6 +20,8 @@ pub fn create_routes() -> OpenApiRouter<Server> {
         .routes(routes!(create_snapshot, list_snapshots))
         .routes(routes!(delete_snapshot))
         .routes(routes!(diff_snapshots))
+        .routes(routes!(list_holds))
+        .routes(routes!(release_hold))
         .routes(routes!(read_write_loss))
         .routes(routes!(set_schedule))
 }
@@ -74,6 +76,30 @@ async fn delete_snapshot(
 ) -> HttpResult<StatusCode> {
     grant.authorize_volume(Access::Write, &name)?;
     server.volumes.delete_snapshot(request_id, &name, &snapshot).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// List the gateways' holds on the snapshots of a volume, and of deleted volumes of that name
+#[utoipa::path(get, path = "/v1/volumes/{name}/holds", params(PageRequest), responses((status = 200, body = Page<HoldInfo>)))]
+async fn list_holds(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    Path(name): Path<String>,
+    Query(request): Query<PageRequest>,
+) -> HttpResult<Json<Page<HoldInfo>>> {
+    grant.authorize_volume(Access::Read, &name)?;
+    Ok(Json(server.volumes.list_holds(&name, request).await?))
+}
+
+/// Release the hold of a dead gateway, if it still exists
+#[utoipa::path(delete, path = "/v1/volumes/{name}/holds/{id}", responses((status = 204)))]
+async fn release_hold(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    Path((name, id)): Path<(String, String)>,
+) -> HttpResult<StatusCode> {
+    grant.authorize_volume(Access::Write, &name)?;
+    server.volumes.release_hold(&name, &id).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -213,7 +213,8 @@ impl BackgroundCollector {
         let collection = self.maintainer.collect_family(&self.edit_router, target.clone());
         let version = self.record_result(target, collection.await).and_then(|collection| {
             limiter.add_cost(collection.request_count);
-            collection.version.filter(|_| !collection.has_leased_snapshot)
+            // The end of a hold does not change the manifest.
+            collection.version.filter(|_| collection.report.held_volumes.is_empty())
         });
         self.backlog.lock().collected.insert(target.volume, (self.node.runtime.now(), version));
     }

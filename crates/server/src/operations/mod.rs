@@ -2,6 +2,7 @@
 
 mod deletion;
 mod exports;
+mod holds;
 mod loss_guard;
 mod recovery;
 mod settings;

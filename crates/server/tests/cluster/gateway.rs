@@ -1,7 +1,8 @@
 //! The stalls that a gateway's client sees. It must see no error.
 
 mod sector_size;
-mod snapshot_leases;
+mod snapshot_holds;
+pub mod snapshot_leases;
 mod stalls;
 
 use std::time::Duration;

@@ -8,6 +8,7 @@ mod lost_objects;
 mod pauses;
 mod shutdown;
 mod single_writer;
+mod snapshot_holds;
 mod wrong_bodies;
 
 use std::time::Duration;
@@ -88,6 +89,7 @@ pub enum Interleaving {
     DetachBeforeReplay,
     CorruptLoggedBlock,
     ClonedGateway,
+    CollectionDuringAttach,
 }
 
 impl Interleaving {
@@ -109,11 +111,12 @@ impl Interleaving {
         Self::LostReplayedEntry,
     ];
     /// These cost more time, and leave no damage, so they come first.
-    const RARE: [Self; 20] = [
+    const RARE: [Self; 21] = [
         Self::DuplicateAfterLostName,
         Self::FullGatewayMemory,
         Self::DetachBeforeReplay,
         Self::ClonedGateway,
+        Self::CollectionDuringAttach,
         Self::CorruptLoggedBlock,
         Self::LostIdleManifest,
         Self::LostPinAndCopy,
@@ -218,6 +221,7 @@ impl Workload {
             Interleaving::LostMemberEntry => round.lose_member_entry().await,
             Interleaving::LostEarlierEntry => round.lose_earlier_entry().await,
             Interleaving::FullGatewayMemory => round.resume_after_full_memory().await,
+            Interleaving::CollectionDuringAttach => round.collect_during_snapshot_attach().await,
             Interleaving::ClonedGateway => round.clone_gateway().await,
             Interleaving::DetachBeforeReplay => round.detach_before_replay().await,
             Interleaving::CorruptLoggedBlock => round.corrupt_logged_block().await,

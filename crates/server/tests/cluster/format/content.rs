@@ -59,6 +59,8 @@ pub const EXPORTS: [(&str, &[&[Patch]]); 6] = [
 /// From version 2. The writes of `SECOND` are only in the tail of a replicated log.
 pub const REPLICATED_EXPORT: (&str, &[&[Patch]]) = ("replicated", &[FIRST, SECOND]);
 
+/// From version 4: a deleted volume, with a held snapshot of `FIRST`.
+pub const HELD_VOLUME: &str = "held";
 /// From version 3: deleted volumes, each with a leased snapshot of `FIRST`.
 pub const LEASED_VOLUME: &str = "leased";
 pub const FORCE_DELETED_VOLUME: &str = "force-deleted";

@@ -21,7 +21,7 @@ use snapdisk_server::Server;
 
 use self::bucket::Bucket;
 use self::content::{
-    EXPORTS, FORCE_DELETED_VOLUME, GATEWAY_HOLDER, LEASED_VOLUME, PATCH_AFTER_UPGRADE,
+    EXPORTS, FORCE_DELETED_VOLUME, GATEWAY_HOLDER, HELD_VOLUME, LEASED_VOLUME, PATCH_AFTER_UPGRADE,
     REPLICATED_EXPORT, SECTOR_SIZES, VOLUME_SIZE_BYTES, apply_patches,
 };
 use crate::harness::{Cluster, run_cluster};
@@ -99,6 +99,8 @@ fn verify_bucket(bucket: &Bucket, version: u16) {
     }
     if version >= 4 {
         assert!(bucket.find_manifest("single-writer").settings.is_single_writer);
+        verify_snapshot_hold(bucket);
+        verify_write_hash(bucket);
     }
 }
 
@@ -109,6 +111,33 @@ fn verify_sector_sizes(bucket: &Bucket) {
             assert_eq!(gateway.read_sector_size().await.unwrap(), Some(expected), "{target}");
         }
     });
+}
+
+fn verify_snapshot_hold(bucket: &Bucket) {
+    run_on_bucket(bucket, async |cluster| {
+        detach_dead_gateway(cluster).await;
+        assert!(run_gc(cluster).await.unwrap().held_volumes.contains(HELD_VOLUME));
+        let list =
+            async |server: Server| server.volumes.list_holds(HELD_VOLUME, Default::default()).await;
+        let holds = cluster.nodes[0].call(list).await.unwrap().items;
+        assert_eq!(holds[0].holder.as_deref(), Some(GATEWAY_HOLDER));
+    });
+}
+
+/// The log has the last writes of the volume `attached`.
+fn verify_write_hash(bucket: &Bucket) {
+    let entries = bucket
+        .objects
+        .iter()
+        .filter_map(|(key, bytes)| EntryMetadata::decode_suffix(key, bytes).ok());
+    let positions: Vec<_> = entries
+        .flat_map(|entry| entry.batches)
+        .filter_map(|batch| batch.gateway_position)
+        .collect();
+    assert!(
+        !positions.is_empty() && positions.iter().all(|it| it.write_hash.is_some()),
+        "{positions:?}"
+    );
 }
 
 /// A stored lease keeps a deleted volume's segments until it expires, unless the deletion was forced.

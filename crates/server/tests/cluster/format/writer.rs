@@ -15,6 +15,7 @@ use snapdisk_server::{Server, ServerConfig};
 
 use super::bucket::{Bucket, open_layout};
 use super::content::*;
+use crate::gateway::snapshot_leases::{find_first_snapshot, open_link};
 use crate::harness::{BLOCK_BYTES, Cluster, get_write_back_name, run_configured_cluster};
 use crate::replicated_takeover::connect_replicated_volume;
 
@@ -48,7 +49,7 @@ pub fn write_bucket() -> Bucket {
         write_tail(cluster).await;
         write_sector_sizes(cluster).await;
         write_single_writer_volume(cluster).await;
-        write_snapshot_leases(cluster).await;
+        write_leases_and_hold(cluster).await;
         write_log_and_crash(cluster).await;
         bucket.replace(Some(Bucket::download(cluster).await));
     });
@@ -148,16 +149,20 @@ async fn write_single_writer_volume(cluster: &Cluster) {
     crate::single_writer::set_single_writer(cluster, "single-writer", true).await.unwrap();
 }
 
-async fn write_snapshot_leases(cluster: &Cluster) {
-    for (name, force) in [(LEASED_VOLUME, false), (FORCE_DELETED_VOLUME, true)] {
+async fn write_leases_and_hold(cluster: &Cluster) {
+    for (name, force) in
+        [(LEASED_VOLUME, false), (FORCE_DELETED_VOLUME, true), (HELD_VOLUME, false)]
+    {
         cluster.create_volume(name).await;
         let client = connect_write_back(cluster, KILLED_SERVER, name).await;
         write_patches(&client, FIRST).await;
         client.disconnect().await;
         create_snapshot(cluster, name, "first").await;
-        let _gateway = attach_gateway(cluster, &format!("{name}@first")).await;
-        let prefix = format!("volumes/{}/leases/", cluster.read_manifest(name).await.id);
-        cluster.wait_until(async || !cluster.objects.list_objects(&prefix).is_empty()).await;
+        if name == HELD_VOLUME {
+            attach_gateway(cluster, &format!("{name}@first")).await;
+        } else {
+            open_link(cluster, find_first_snapshot(cluster, name).await).await.unwrap();
+        }
         cluster.delete_volume(name, force).await.unwrap();
     }
 }

@@ -1,273 +1,101 @@
-//! A snapshot outlasts its deletion for the gateways that serve it.
+//! A gateway of format version 3 takes no hold, so a lease keeps its deleted snapshot.
 
-use snapdisk_format::keys::get_manifest_key;
-use snapdisk_format::manifest::Schedule;
-use snapdisk_server::ServerConfig;
-use snapdisk_store::{PutCondition, StoreBackend};
+use snapdisk_protocol::gateway::{Call, Export, Progress, Refusal};
+use snapdisk_protocol::{Service, call_service, dial_server};
 
+use super::snapshot_holds::{
+    EXPIRY_SECONDS, count_objects, delete_snapshot, reject_store_requests,
+};
 use super::*;
 use crate::damaged_restore::create_snapshot;
 use crate::harness::run_long_scenario;
 
-const OVERLAY_OFFSET: u64 = VOLUME_BYTES / 2;
-/// Exceeds the lifetime of a lease plus the interval of background collections.
-const EXPIRY_SECONDS: f64 = 2400.0;
-
-/// An ephemeral attachment with one write.
-struct Sandbox {
-    gateway: NbdGateway,
-    client: Client,
-    _task: Task<()>,
+/// Opens a link on server 0, as a gateway of format version 3 does.
+pub async fn open_link(cluster: &Cluster, export: Export) -> Result<ClientHandshake, Refusal> {
+    let network = cluster.network.get_host_network(GATEWAY_HOST);
+    let mut handshake = dial_server(&*network, &cluster.nodes[0].name).await.unwrap();
+    let result: Result<Progress, Refusal> =
+        call_service(&mut handshake, Service::Gateway, &Call::Open(export)).await.unwrap();
+    result.map(|_| handshake)
 }
 
-impl Sandbox {
-    /// The snapshot `target` has block 1 at offset 0. Afterwards no other root references that.
-    async fn attach_snapshot(cluster: &Cluster, target: &str) -> Self {
-        cluster.write_block("v0", 0, 2).await;
-        let overlay_file = SimulatedDisk::new(&cluster.simulation);
-        let gateway = force_attach(cluster, target).await.into_ephemeral(overlay_file);
-        let _task = serve_socket(cluster, &gateway);
-        let transmission = open_socket(cluster, &gateway.get_export_name()).await.unwrap();
-        let client = Client::start(&cluster.runtime, transmission);
-        client.write(OVERLAY_OFFSET, create_block(3)).await.unwrap();
-        Self { gateway, client, _task }
-    }
-
-    async fn verify_content(&self) {
-        for (offset, value) in [(0, 1), (OVERLAY_OFFSET, 3)] {
-            let block = self.client.read(offset, BLOCK_BYTES).await;
-            assert!(block.expect("the sandbox has lost its snapshot") == create_block(value));
-        }
-    }
+pub async fn find_first_snapshot(cluster: &Cluster, name: &str) -> Export {
+    let manifest = cluster.read_manifest(name).await;
+    Export::Snapshot { volume: manifest.id, snapshot: manifest.snapshots[0].id }
 }
 
-async fn start_sandbox(cluster: &Cluster) -> Sandbox {
+async fn create_export(cluster: &Cluster) -> Export {
     cluster.create_volume("v0").await;
-    cluster.write_block("v0", 0, 1).await;
     create_snapshot(cluster, "a").await;
-    Sandbox::attach_snapshot(cluster, "v0@a").await
-}
-
-async fn delete_snapshot(cluster: &Cluster) {
-    let delete =
-        async |server: Server| server.volumes.delete_snapshot(RequestId(2), "v0", "a").await;
-    cluster.nodes[0].call(delete).await.unwrap();
-}
-
-async fn restart_server(cluster: &mut Cluster) {
-    cluster.kill_node(0);
-    cluster.nodes[0] = cluster.start_node(0).await;
-}
-
-fn set_gateway_blocked(cluster: &Cluster, is_blocked: bool) {
-    cluster.network.set_route_blocked(GATEWAY_HOST, &cluster.nodes[0].name, is_blocked);
-}
-
-fn reject_lease_requests(cluster: &Cluster) {
-    let key_substring = "/leases/".into();
-    let faults = FaultConfig { key_substring, is_unavailable: true, ..Default::default() };
-    cluster.nodes[0].set_store_faults(faults);
-}
-
-fn count_objects(cluster: &Cluster, key_substring: &str) -> usize {
-    let objects = cluster.objects.list_objects("volumes/");
-    objects.iter().filter(|object| object.key.contains(key_substring)).count()
+    find_first_snapshot(cluster, "v0").await
 }
 
 #[test]
-fn deleted_snapshot_is_served_until_its_gateway_ends_and_is_then_reclaimed() {
-    for is_volume_deleted in [false, true] {
-        run_long_scenario(
-            |_| {},
-            async |cluster| {
-                let sandbox = start_sandbox(cluster).await;
-                if is_volume_deleted {
-                    cluster.delete_volume("v0", false).await.unwrap();
-                    cluster.create_volume("v0").await;
-                } else {
-                    delete_snapshot(cluster).await;
-                }
-                create_snapshot(cluster, "a").await;
-                for seconds in [0.0, EXPIRY_SECONDS] {
-                    cluster.sleep(seconds).await;
-                    // The collection runs between two links.
-                    set_gateway_blocked(cluster, true);
-                    restart_server(cluster).await;
-                    assert_eq!(cluster.run_gc().await.problems, []);
-                    set_gateway_blocked(cluster, false);
-                    sandbox.verify_content().await;
-                }
-                assert!(count_objects(cluster, "/leases/") <= 7);
-                assert_eq!(cluster.list_problems().await, []);
-
-                let segment_count = count_objects(cluster, "/segments/");
-                drop(sandbox);
-                cluster.sleep(EXPIRY_SECONDS).await;
-                assert!(count_objects(cluster, "/segments/") < segment_count);
-                assert_eq!(count_objects(cluster, "/leases/"), 0);
-                assert_eq!(cluster.count_index_entries(), 1);
-            },
-        );
-    }
+fn lease_keeps_a_deleted_snapshot_between_two_links_until_it_expires() {
+    run_long_scenario(
+        |_| {},
+        async |cluster| {
+            let export = create_export(cluster).await;
+            open_link(cluster, export).await.unwrap();
+            delete_snapshot(cluster).await;
+            cluster.run_gc().await;
+            open_link(cluster, export).await.unwrap();
+            cluster.sleep(EXPIRY_SECONDS).await;
+            assert_eq!(count_objects(cluster, "/leases/"), 0);
+            assert_eq!(open_link(cluster, export).await.err(), Some(Refusal::AttachmentEnded));
+        },
+    );
 }
 
 #[test]
-fn expired_snapshot_is_served() {
-    let configure = |config: &mut ServerConfig| {
-        config.maintenance.schedule = Schedule { interval_seconds: 600, retention_seconds: 600 };
-    };
-    run_long_scenario(configure, async |cluster| {
-        cluster.create_volume("v0").await;
-        cluster.write_block("v0", 0, 1).await;
-        cluster.sleep(700.0).await;
-        let snapshot = cluster.read_manifest("v0").await.snapshots.pop().unwrap();
-        let sandbox = Sandbox::attach_snapshot(cluster, &format!("v0@{}", snapshot.name)).await;
-        cluster.sleep(EXPIRY_SECONDS).await;
-        let manifest = cluster.read_manifest("v0").await;
-        assert!(manifest.iterate_visible_snapshots().all(|visible| visible.id != snapshot.id));
-        cluster.run_gc().await;
-        restart_server(cluster).await;
-        sandbox.verify_content().await;
-    });
-}
-
-#[test]
-fn open_link_keeps_a_deleted_snapshot_after_a_step_of_the_wall_clock() {
+fn open_link_keeps_its_lease_after_a_step_of_the_wall_clock() {
     for error_seconds in [-7200, 7200] {
         run_cluster(1, async |cluster| {
-            let sandbox = start_sandbox(cluster).await;
+            let export = create_export(cluster).await;
+            let _link = open_link(cluster, export).await.unwrap();
             delete_snapshot(cluster).await;
             cluster.nodes[0].process.set_wall_clock_error(error_seconds);
             cluster.run_gc().await;
-            restart_server(cluster).await;
-            sandbox.verify_content().await;
+            open_link(cluster, export).await.unwrap();
         });
     }
 }
 
 #[test]
+fn only_the_first_link_waits_for_its_lease() {
+    run_cluster(1, async |cluster| {
+        let export = create_export(cluster).await;
+        for expects_link in [false, true] {
+            reject_store_requests(cluster, "/leases/");
+            let result =
+                cluster.runtime.timeout(Duration::from_secs(5), open_link(cluster, export));
+            assert_eq!(matches!(result.await, Ok(Ok(_))), expects_link);
+            cluster.nodes[0].set_store_faults(FaultConfig::default());
+            open_link(cluster, export).await.unwrap();
+        }
+    });
+}
+
+#[test]
 fn falsely_empty_listing_of_leases_ends_no_attachment() {
     run_cluster(1, async |cluster| {
-        let sandbox = start_sandbox(cluster).await;
+        let export = create_export(cluster).await;
+        open_link(cluster, export).await.unwrap();
         delete_snapshot(cluster).await;
         let faults = FaultConfig { empty_listing_probability: 1.0, ..Default::default() };
-        restart_server(cluster).await;
         cluster.nodes[0].set_store_faults(faults);
-        cluster.sleep(30.0).await;
+        let result = cluster.runtime.timeout(Duration::from_secs(30), open_link(cluster, export));
+        assert!(!matches!(result.await, Ok(Err(Refusal::AttachmentEnded))));
         cluster.nodes[0].set_store_faults(FaultConfig::default());
-        sandbox.verify_content().await;
+        open_link(cluster, export).await.unwrap();
     });
 }
 
 #[test]
-fn forced_deletion_of_the_volume_voids_the_lease() {
+fn deleted_snapshot_without_a_lease_is_not_opened() {
     run_cluster(1, async |cluster| {
-        let sandbox = start_sandbox(cluster).await;
-        cluster.delete_volume("v0", true).await.unwrap();
-        cluster.run_gc().await;
-        assert_eq!(count_objects(cluster, "/segments/") + count_objects(cluster, "/leases/"), 0);
-        restart_server(cluster).await;
-        sandbox.gateway.wait_until_failed().await;
-    });
-}
-
-#[test]
-fn snapshot_without_a_lease_is_served_but_is_not_reopened_after_its_deletion() {
-    run_cluster(1, async |cluster| {
-        reject_lease_requests(cluster);
-        let sandbox = start_sandbox(cluster).await;
-        sandbox.verify_content().await;
+        let export = create_export(cluster).await;
         delete_snapshot(cluster).await;
-        restart_server(cluster).await;
-        assert!(sandbox.client.read(0, BLOCK_BYTES).await.is_err());
-    });
-}
-
-#[test]
-fn open_link_keeps_a_deleted_snapshot_before_its_first_lease() {
-    run_cluster(1, async |cluster| {
-        reject_lease_requests(cluster);
-        let sandbox = start_sandbox(cluster).await;
-        delete_snapshot(cluster).await;
-        assert_eq!(cluster.run_gc().await.problems, []);
-        assert_eq!(count_objects(cluster, "/leases/"), 0);
-        cluster.nodes[0].set_store_faults(FaultConfig::default());
-        cluster.wait_until(async || count_objects(cluster, "/leases/") > 0).await;
-        restart_server(cluster).await;
-        sandbox.verify_content().await;
-    });
-}
-
-#[test]
-fn gateway_of_a_deleted_snapshot_waits_for_a_missing_manifest() {
-    run_cluster(1, async |cluster| {
-        let sandbox = start_sandbox(cluster).await;
-        delete_snapshot(cluster).await;
-        let key = get_manifest_key(cluster.read_manifest("v0").await.id);
-        cluster.kill_node(0);
-        let bytes = cluster.objects.get(&key, None).await.unwrap().bytes;
-        cluster.objects.delete(std::slice::from_ref(&key)).await.unwrap();
-        cluster.nodes[0] = cluster.start_node(0).await;
-        let restore_manifest = async {
-            cluster.sleep(30.0).await;
-            cluster.objects.put(&key, bytes, PutCondition::IfAbsent).await.unwrap();
-        };
-        tokio::join!(sandbox.verify_content(), restore_manifest);
-    });
-}
-
-#[test]
-fn check_reports_a_corrupt_block_of_a_deleted_snapshot_with_a_lease() {
-    run_cluster(1, async |cluster| {
-        cluster.create_volume("v0").await;
-        cluster.write_block("v0", 0, 1).await;
-        create_snapshot(cluster, "a").await;
-        let objects = cluster.objects.list_objects("volumes/");
-        let key = &objects.iter().find(|object| object.key.contains("/segments/")).unwrap().key;
-        let sandbox = Sandbox::attach_snapshot(cluster, "v0@a").await;
-        delete_snapshot(cluster).await;
-        // Its checkpoint removes the block from the head.
-        cluster.run_gc().await;
-        let mut bytes = cluster.objects.get(key, None).await.unwrap().bytes.to_vec();
-        // The only block precedes the first page.
-        let page_offset = bytes.windows(4).position(|magic| magic == b"SDRP" || magic == b"SDMP");
-        bytes[page_offset.unwrap() - 1] ^= 0xff;
-        cluster.objects.put(key, bytes.into(), PutCondition::Always).await.unwrap();
-        restart_server(cluster).await;
-        assert!(sandbox.client.read(0, BLOCK_BYTES).await.is_err());
-        let problems = cluster.list_problems().await;
-        assert_eq!(problems.len(), 1, "{problems:?}");
-        assert!(problems[0].message.starts_with("deleted snapshot"), "{problems:?}");
-    });
-}
-
-/// An open bug: a gateway that is cut off cannot be distinguished from one that has ended.
-#[test]
-#[should_panic(expected = "the sandbox has lost its snapshot")]
-fn deleted_snapshot_outlasts_a_long_partition_of_its_gateway() {
-    run_long_scenario(
-        |_| {},
-        async |cluster| {
-            let sandbox = start_sandbox(cluster).await;
-            delete_snapshot(cluster).await;
-            set_gateway_blocked(cluster, true);
-            restart_server(cluster).await;
-            cluster.sleep(EXPIRY_SECONDS).await;
-            set_gateway_blocked(cluster, false);
-            sandbox.verify_content().await;
-        },
-    );
-}
-
-/// An open bug: until a lease is stored, only the server of a link knows of its gateway.
-#[test]
-#[should_panic(expected = "the sandbox has lost its snapshot")]
-fn deleted_snapshot_outlasts_a_restart_before_its_first_lease() {
-    run_cluster(1, async |cluster| {
-        reject_lease_requests(cluster);
-        let sandbox = start_sandbox(cluster).await;
-        delete_snapshot(cluster).await;
-        restart_server(cluster).await;
-        sandbox.verify_content().await;
+        assert_eq!(open_link(cluster, export).await.err(), Some(Refusal::AttachmentEnded));
     });
 }

@@ -1,0 +1,38 @@
+# A durable hold keeps an attached snapshot
+
+## Problem
+
+[Leases](deletion-of-an-attached-snapshot.md) left two expected failures. GC dropped a deleted snapshot whose gateway had reached no server for 20 minutes,
+and one whose link had opened before its first lease was stored. Both failed the mount, and lost the writes of `--ephemeral`. To narrow the second case,
+GC [called every server](gc-under-a-link-without-a-lease.md) for every snapshot that it dropped. No timeout can tell a dead gateway from one that is cut off.
+
+## Design
+
+The gateway's first `OpenSnapshot` stores an object under the volume's prefix, and then reads the manifest. GC reads the manifest, and then lists that prefix.
+This is the protocol of a fork's pin, so GC sees the hold, or the attach sees the deletion. The hold replaces the lease's PUT, so an attach has no further round trip.
+A detach costs one DELETE. GC calls the servers only for an expired lease or an overdue temporary snapshot.
+
+| Option, not built | Defect |
+|---|---|
+| A literal pin | GC decides from the child's manifest whether a pin is stale, so each attach would create a volume. A pin also forbids the compaction of its snapshot, which a gateway's reads tolerate. |
+| A list of holds in the manifest | Each attach and detach would be a commit by the owner, and read access could make that manifest grow. |
+| One identifier across resumes | A delayed release by the host's cleanup could remove the hold of the resumed gateway. Each process instead takes a new hold, and then releases those of dead processes. A reloaded older gateway gains its hold in the same way. |
+| A hold for each link of an older gateway | That gateway never announces its detach, so every hold would leak. It keeps its lease, and its first link now waits for that lease. |
+| Resolve the name again after the hold is stored | It costs further reads for each attach. The gateway instead tells the server whether its hold was ever confirmed, since an unconfirmed hold may be younger than GC's listing. |
+
+A host keeps a locked file for each hold. An unlocked file of the same boot, or of the same `--host-id`, belongs to a dead gateway. Any other file may have come with a
+clone of the disk, and is left alone. `gc` and `snapshot list` show what remains. Until format version 4 is active, a held link also writes leases, because older collectors ignore holds.
+
+## Costs and limits
+
+- An attach now fails if the store refuses PUTs for its whole timeout. A reconnection needs no PUT.
+- A link waited at most 2 s for its lease, but waits fully for its hold. At a store latency of 3 s, that exceeded the attach's 30 s. The first link of a snapshot now gets at least 20 s.
+  That alone did not suffice with a create-only PUT, whose retry needs a GET. The unconditional PUT takes 7 s there, as does the read of the manifest.
+- The hold of a lost host keeps its snapshot's space until an operator releases it. So does a late duplicate of a hold's PUT after its release.
+- Leases were per link, and so also covered the clones of a virtual machine, which share one hold. The server of a link therefore checks the hold every 5 minutes,
+  and restores it. A deletion and a collection within that time after one clone's detach fail the others.
+
+## Tests
+
+Both expected failures are now regression tests in `gateway::snapshot_holds`. `gateway::snapshot_leases` sends an older gateway's calls. The simulator's round
+`CollectionDuringAttach` races an attach with a deletion and a collection.
