@@ -6,13 +6,17 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use snapdisk_format::LogId;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_nbd::{HandshakeEvent, ServerHandshake};
 use snapdisk_protocol::gateway::{
     Attached, Call, Command, Event, FrameReader, FrameWriter, Opened, Refusal, Resolved, WriteKind,
 };
-use snapdisk_protocol::{Service, call_service, decode_message, dial_server, encode_message};
+use snapdisk_protocol::{
+    Introduction, Service, call_service, decode_message, dial_server, encode_message,
+    send_introduction,
+};
 use snapdisk_runtime::system::SystemNetwork;
 use snapdisk_runtime::{Connection, Listener};
 use tokio::net::TcpListener;
@@ -116,7 +120,9 @@ impl Proxy {
             if code == Service::Gateway.get_option_code() {
                 break decode_message(&data)?;
             }
-            handshake.reject(ReplyType::ERR_UNSUP, "unsupported option").await?;
+            ensure!(code == Service::Introduction.get_option_code(), "unexpected option {code:?}");
+            let log = self.relay_introduction(decode_message(&data)?).await?;
+            handshake.send_reply(ReplyType::ACK, &encode_message(&log)).await?;
         };
         let response = match call {
             Call::Resolve { .. } => {
@@ -131,6 +137,18 @@ impl Proxy {
             _ => self.rewrite_call(&call, |owner| self.hide_owner(owner)).await?,
         };
         Ok(handshake.send_reply(ReplyType::ACK, &response).await?)
+    }
+
+    /// The proxy chooses the server of each call, so it ignores the introduction's recipient.
+    async fn relay_introduction(&self, introduction: Introduction) -> Result<LogId> {
+        let introduction = Introduction { recipient: None, ..introduction };
+        let attempts = self.servers.iter().map(|address| {
+            Box::pin(async move {
+                send_introduction(&mut dial_server(&SystemNetwork, address).await?, introduction)
+                    .await
+            })
+        });
+        Ok(futures::future::select_ok(attempts).await?.0)
     }
 
     fn hide_owner(&self, owner: &mut Incarnation) {
