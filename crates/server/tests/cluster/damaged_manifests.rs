@@ -906,7 +906,7 @@ fn rollback_of_a_manifest_with_a_lagging_version_record_is_reported() {
 async fn expect_problem_or_saved_write(cluster: &Cluster) {
     if cluster.list_problems().await.is_empty() {
         let block = cluster.connect(0, "a").await.read(0, BLOCK_BYTES).await.unwrap();
-        assert!(block == create_block(1), "a saved write is gone, and `check` passes");
+        expect_fresh_block(&block, 1, 0, "a saved write is gone, and `check` passes");
     }
 }
 

@@ -173,6 +173,21 @@ pub fn create_block(value: u64) -> Bytes {
     value.to_le_bytes().repeat(BLOCK_BYTES as usize / 8).into()
 }
 
+/// Requires that `block` has `expected_value`. Only `stale_value` causes the panic `symptom`, so an
+/// expected failure does not match other wrong bytes.
+#[track_caller]
+pub fn expect_fresh_block(block: &[u8], expected_value: u64, stale_value: u64, symptom: &str) {
+    assert!(block != create_block(stale_value), "{symptom}");
+    assert!(block == create_block(expected_value), "the block starts with {:?}", &block[..8]);
+}
+
+/// Requires success. Only a closed connection causes the panic `symptom`, and no error reply.
+#[track_caller]
+pub fn expect_open_connection<T>(result: Result<T, snapdisk_nbd::ClientError>, symptom: &str) {
+    assert!(!matches!(result, Err(snapdisk_nbd::ClientError::Disconnected(_))), "{symptom}");
+    result.unwrap();
+}
+
 pub fn get_write_back_name(manifest: &Manifest) -> String {
     format!("{}+{}", manifest.name, manifest.token)
 }

@@ -28,7 +28,7 @@ fn delayed_connection_survives_beside_another_writer() {
         cluster.sleep(2.5).await;
         other.write(0, create_block(2)).await.unwrap();
         cluster.nodes[1].process.resume();
-        assert!(write.await.is_ok(), "the connection of a waiting client was closed");
+        expect_open_connection(write.await, "the connection of a waiting client was closed");
     });
 }
 
@@ -44,11 +44,13 @@ fn connections_survive_a_forward_step_of_the_stores_clock() {
         for (value, client) in (1..20).zip(clients.iter().cycle()) {
             store_host.set_wall_clock_error(if value < 10 { 0 } else { 3 });
             let result = client.write(0, create_block(value)).await;
-            assert!(
-                value < 10 || result.is_ok(),
-                "a step of the store's clock closed a connection"
-            );
-            result.unwrap();
+            match value < 10 {
+                true => drop(result.unwrap()),
+                false => expect_open_connection(
+                    result,
+                    "a step of the store's clock closed a connection",
+                ),
+            }
         }
     });
 }
@@ -84,6 +86,10 @@ fn read_of_a_permanently_refused_object_fails() {
         };
         cluster.nodes.iter().for_each(|node| node.set_store_faults(faults.clone()));
         let read = cluster.runtime.timeout(Duration::from_secs(600), client.read(0, BLOCK_BYTES));
-        assert!(read.await.is_ok(), "a read of a refused object has no reply");
+        let has_reply = read.await.is_ok();
+        let commit = async { client.write(0, create_block(2)).await.and(client.flush().await) };
+        let commit = cluster.runtime.timeout(Duration::from_secs(10), commit);
+        commit.await.expect("the whole volume stalls").unwrap();
+        assert!(has_reply, "a read of a refused object has no reply");
     });
 }

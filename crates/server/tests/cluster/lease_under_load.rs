@@ -295,6 +295,6 @@ fn starved_server_keeps_its_connections() {
             cluster.nodes[0].process.resume();
             cluster.sleep(0.1).await;
         }
-        assert!(client.flush().await.is_ok(), "the starved server has lost its connection");
+        expect_open_connection(client.flush().await, "the starved server has lost its connection");
     });
 }

@@ -279,7 +279,7 @@ fn request_of_unproven_age_is_refused_after_a_long_delay_in_a_proxy() {
         cluster.runtime.sleep(MAX_REQUEST_DELAY * 2).await;
         if send_call(cluster, 1, Call::Snapshot, attempt).await != REFUSAL {
             let block = cluster.connect(1, "v0@copy-1").await.read(0, BLOCK_BYTES).await.unwrap();
-            assert!(block == create_block(1), "a delayed snapshot lacks an acknowledged write");
+            expect_fresh_block(&block, 1, 0, "a delayed snapshot lacks an acknowledged write");
         }
     });
 }

@@ -194,6 +194,7 @@ fn plain_client_reaches_its_volume_in_a_partitioned_pair() {
         let _client = cluster.connect_new_volumes(0, 1).await;
         cluster.set_link_blocked(0, 1, true);
         let is_served = cluster.open_export(1, "v0").await.is_ok();
+        assert!(is_served || cluster.get_owner_name("v0").await.unwrap() == "server-0");
         assert!(is_served, "the volume stays on an owner that its plain client cannot reach");
     });
 }

@@ -16,7 +16,7 @@ async fn overwrite_after_timeout(cluster: &Cluster, client: &Client) {
     client.write(0, create_block(2)).await.unwrap();
     cluster.sleep(5.0).await;
     let data = client.read(0, BLOCK_BYTES).await.unwrap();
-    assert!(data == create_block(2), "an abandoned write replaced a saved one");
+    expect_fresh_block(&data, 2, 1, "an abandoned write replaced a saved one");
 }
 
 /// Server 1 is paused for 1.2 s with the abandoned write.
@@ -81,7 +81,7 @@ fn write_from_the_start_of_a_short_pause_does_not_replace_one_from_its_end() {
             later_write.await.unwrap();
             cluster.sleep(5.0).await;
             let data = healthy.read(0, BLOCK_BYTES).await.unwrap();
-            assert!(data == create_block(2), "an abandoned write replaced a saved one");
+            expect_fresh_block(&data, 2, 1, "an abandoned write replaced a saved one");
         });
     }
 }
@@ -161,7 +161,7 @@ fn second_pause_does_not_advance_the_resend_time_of_a_write_from_the_first() {
         later_write.await.unwrap();
         cluster.sleep(5.0).await;
         let data = healthy.read(0, BLOCK_BYTES).await.unwrap();
-        assert!(data == create_block(2), "an abandoned write replaced a saved one");
+        expect_fresh_block(&data, 2, 1, "an abandoned write replaced a saved one");
     });
 }
 

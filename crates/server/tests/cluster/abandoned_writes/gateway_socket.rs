@@ -203,7 +203,7 @@ fn write_that_a_proxy_delivers_long_before_its_close_is_refused() {
         cluster.sleep(1.0).await;
         drop(proxy);
         let block = client.read(0, BLOCK_BYTES).await.unwrap();
-        assert!(block == create_block(2), "an abandoned write replaced a newer one");
+        expect_fresh_block(&block, 2, 1, "an abandoned write replaced a newer one");
     });
 }
 
@@ -221,7 +221,7 @@ fn deliver_abandoned_backlog(write_count: usize) {
         drop(proxy);
         cluster.sleep(3.0).await;
         let block = client.read(0, BLOCK_BYTES).await.unwrap();
-        assert!(block == create_block(2), "an abandoned write replaced a newer one");
+        expect_fresh_block(&block, 2, 1, "an abandoned write replaced a newer one");
     });
 }
 
@@ -289,7 +289,7 @@ fn proxy_backlog_that_starts_with_other_ranges_is_refused() {
         drop(proxy);
         cluster.sleep(3.0).await;
         let block = client.read(0, BLOCK_BYTES).await.unwrap();
-        assert!(block == create_block(2), "an abandoned write replaced a newer one");
+        expect_fresh_block(&block, 2, 1, "an abandoned write replaced a newer one");
     });
 }
 
@@ -388,7 +388,7 @@ fn slow_proxy_backlog_is_refused() {
             drop(proxy);
             cluster.sleep(3.0).await;
             let block = client.read(0, BLOCK_BYTES).await.unwrap();
-            assert!(block == create_block(2), "an abandoned write replaced a newer one");
+            expect_fresh_block(&block, 2, 1, "an abandoned write replaced a newer one");
         });
     }
 }
@@ -419,6 +419,6 @@ fn large_write_that_a_proxy_delivers_in_a_store_outage_is_refused() {
         futures::join!(deliver_write, end_outage);
         cluster.sleep(3.0).await;
         let block = client.read(0, BLOCK_BYTES).await.unwrap();
-        assert!(block == create_block(2), "an abandoned write replaced a newer one");
+        expect_fresh_block(&block, 2, 1, "an abandoned write replaced a newer one");
     });
 }

@@ -67,7 +67,7 @@ async fn expect_saved_writes(cluster: &Cluster, volume_count: usize) {
     for index in 0..volume_count {
         let client = cluster.connect(0, &format!("v{index}")).await;
         let block = client.read(0, BLOCK_BYTES).await.unwrap();
-        assert!(block == create_block(1), "volume v{index} lacks its saved write");
+        expect_fresh_block(&block, 1, 0, &format!("volume v{index} lacks its saved write"));
     }
 }
 

@@ -103,7 +103,10 @@ fn writes_beyond_the_dirty_block_budget_continue_in_an_outage() {
     run_configured_cluster(3, use_small_dirty_block_budget, async |cluster| {
         let client = connect_volume(cluster).await;
         set_store_unavailable(cluster, true);
-        for index in 0..100 {
+        // A stall within half of the budget would be another bug.
+        let first_commits = commit_blocks(cluster, &client, 0..1024);
+        cluster.runtime.timeout(STALL_TIMEOUT * 10, first_commits).await.unwrap();
+        for index in 8..100 {
             commit_without_stall(cluster, &client, index * 128, create_content(128)).await;
         }
     });
