@@ -342,12 +342,11 @@ impl Creator {
     ) -> Result<Option<Manifest>, CatalogError> {
         let next = match content {
             Some(mut ready) => {
-                ready.state = VolumeState::Ready;
-                ready.creation_request_id = Some(request_id.0);
+                ready.finish_creation(request_id.0);
                 record_request(&mut ready, request_id);
                 ready
             }
-            None => Manifest { state: VolumeState::Tombstone, ..draft.value.clone() },
+            None => draft.value.clone().into_tombstone(),
         };
         let (SwapOutcome::Applied(current) | SwapOutcome::Superseded(current)) =
             swap_manifest(&self.runtime, &self.store, draft, next).await?;
@@ -428,7 +427,7 @@ pub async fn abandon_creation(
             manifest = read_manifest(store, manifest.id).await?;
         } else {
             runtime.mark_coverage("catalog_creation_abandoned");
-            let tombstone = Manifest { state: VolumeState::Tombstone, ..manifest.value.clone() };
+            let tombstone = manifest.value.clone().into_tombstone();
             let (SwapOutcome::Applied(current) | SwapOutcome::Superseded(current)) =
                 swap_manifest(runtime, store, &manifest, tombstone).await?;
             manifest = current;

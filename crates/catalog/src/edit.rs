@@ -5,7 +5,6 @@
 
 use serde::{Deserialize, Serialize};
 use snapdisk_format::manifest::{Manifest, Schedule, Snapshot, SnapshotKind, VolumeState};
-use snapdisk_format::root::Root;
 use snapdisk_format::{ExportToken, SnapshotId};
 use snapdisk_model::{CatalogError, RequestId, validate_name};
 use snapdisk_records::attempt_snapshot_copy;
@@ -186,7 +185,7 @@ impl Edit {
                 let is_dropped = |old: &mut Snapshot| old.is_retired && ids.contains(&old.id);
                 let dropped = manifest.snapshots.extract_if(.., is_dropped).collect();
                 record_dropped_snapshots(manifest, dropped);
-                mark_tombstone_if_rootless(manifest);
+                manifest.mark_tombstone_if_rootless();
             }
             Edit::ReleaseOrigin => {
                 manifest.origin.iter_mut().for_each(|origin| origin.is_pin_required = false);
@@ -293,8 +292,7 @@ impl UserEdit {
                 manifest.root = root;
                 manifest.sector_size = sector_size;
                 manifest.size_bytes = size_bytes;
-                manifest.token = ExportToken(runtime.random_u64());
-                manifest.gateway_token = Some(manifest.token);
+                manifest.revoke_all_tokens(ExportToken(runtime.random_u64()));
                 return Ok(backup);
             }
             &UserEdit::Delete { with_snapshots, force } => {
@@ -351,19 +349,8 @@ fn delete_volume(
         );
         return Err(CatalogError::FailedPrecondition(message));
     }
-    retire_snapshots(manifest, |_| true);
-    manifest.state = VolumeState::Deleted;
-    manifest.is_deletion_forced = force && !manifest.snapshots.is_empty();
-    manifest.root = Root::default();
-    manifest.attachment = None;
-    mark_tombstone_if_rootless(manifest);
+    manifest.delete_volume(force);
     Ok(())
-}
-
-fn mark_tombstone_if_rootless(manifest: &mut Manifest) {
-    if manifest.state == VolumeState::Deleted && manifest.snapshots.is_empty() {
-        manifest.state = VolumeState::Tombstone;
-    }
 }
 
 fn retire_snapshots(manifest: &mut Manifest, is_selected: impl Fn(&Snapshot) -> bool) {

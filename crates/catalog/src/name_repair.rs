@@ -6,10 +6,11 @@ use bytes::Bytes;
 use snapdisk_format::VolumeId;
 use snapdisk_format::catalog::{IndexEntry, NameRecord, get_name_key};
 use snapdisk_format::keys::get_manifest_key;
+use snapdisk_format::manifest::write_loss::Committer;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_records::{
-    ObjectError, RecordDamage, SwapOutcome, Versioned, find_record_damage, parse_index_entries,
-    read_manifest, read_record, swap_record,
+    ManifestCommit, ObjectError, RecordDamage, SwapOutcome, Versioned, find_record_damage,
+    parse_index_entries, read_manifest, read_record, swap_record,
 };
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
@@ -153,12 +154,14 @@ async fn find_named_volume(
 /// Returns the state that is stored afterwards. Concurrent repairs write the same bytes.
 async fn abandon_draft(
     store: &Store,
-    Versioned { value: draft, etag }: Versioned<Manifest>,
+    draft: Versioned<Manifest>,
 ) -> Result<VolumeState, ObjectError> {
     let key = get_manifest_key(draft.id);
-    let tombstone = Manifest { version: draft.version + 1, state: VolumeState::Tombstone, ..draft };
+    let tombstone = draft.value.clone().into_tombstone();
+    let commit = ManifestCommit::prepare(&draft, tombstone, draft.commit_id, Committer::NonOwner)?;
+    let (_, tombstone) = commit.get_manifests();
     let (SwapOutcome::Applied(current) | SwapOutcome::Superseded(current)) =
-        swap_record(store, &key, Some(&etag), tombstone).await?;
+        swap_record(store, &key, Some(&draft.etag), tombstone.clone()).await?;
     Ok(current.state)
 }
 

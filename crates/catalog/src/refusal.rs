@@ -7,7 +7,7 @@
 use snapdisk_format::VolumeId;
 use snapdisk_format::catalog::IndexEntry;
 use snapdisk_format::keys::get_manifest_key;
-use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_format::manifest::VolumeState;
 use snapdisk_model::{CatalogError, MutationError, RequestId};
 use snapdisk_records::{RequestArchive, archive_manifest_requests, swap_record};
 
@@ -137,7 +137,7 @@ impl Creator {
         self.runtime.mark_coverage("catalog_refusal_bound_to_free_name");
         let id = VolumeId(self.runtime.random_u64());
         let inherited = self.create_manifest(id, name, &free_name);
-        let mut tombstone = Manifest { state: VolumeState::Tombstone, ..inherited.clone() };
+        let mut tombstone = inherited.clone().into_tombstone();
         push_request_id(&mut tombstone.refused_request_ids, refused);
         archive_manifest_requests(&self.store, &inherited, &mut tombstone).await?;
         swap_record(&self.store, &get_manifest_key(id), None, tombstone.clone()).await?;

@@ -32,7 +32,8 @@ pub async fn edit_unrecoverable_volume(
         if matches!(user_edit, UserEdit::Restore { .. }) {
             require_unreadable_writes(runtime, store, manifest.clone()).await?;
         }
-        let mut next = Manifest { owner: None, replay: Vec::new(), spill: None, ..manifest };
+        let mut next = manifest;
+        next.remove_owner();
         if matches!(user_edit, UserEdit::Restore { .. }) {
             end_sessions(runtime, &mut next);
         }
@@ -118,8 +119,7 @@ pub fn create_no_recovery_error(name: &str) -> CatalogError {
 /// No earlier client may continue, since the volume may lack writes that were acknowledged to it.
 pub fn end_sessions(runtime: &Runtime, manifest: &mut Manifest) {
     manifest.attachment = None;
-    manifest.token = ExportToken(runtime.random_u64());
-    manifest.gateway_token = Some(manifest.token);
+    manifest.revoke_all_tokens(ExportToken(runtime.random_u64()));
 }
 
 /// Applies `change` once for `request_id`, and returns a manifest that shows this. Returns `None`

@@ -445,13 +445,8 @@ async fn replace_tokens(
     store: &Store,
     manifest: Versioned<Manifest>,
 ) -> Result<Option<VolumeId>, ObjectError> {
-    let token = ExportToken(runtime.random_u64());
-    let next = Manifest {
-        token,
-        gateway_token: Some(token),
-        connections: Vec::new(),
-        ..manifest.value.clone()
-    };
+    let mut next = manifest.value.clone();
+    next.revoke_all_tokens(ExportToken(runtime.random_u64()));
     let outcome = swap_manifest(runtime, store, &manifest, next).await?;
     Ok(matches!(outcome, SwapOutcome::Superseded(_)).then_some(manifest.id))
 }

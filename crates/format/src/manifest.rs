@@ -1,16 +1,19 @@
 //! The volume manifest: the one authority on a volume's content, owner and snapshots.
 
 mod attachment;
+mod invariants;
 mod owner;
 mod request_result;
 mod sector_size;
 mod settings;
 mod snapshot;
+mod transitions;
 pub mod write_loss;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::attachment::{Attachment, EndpointId, GatewayPosition, LatestAttachment, WriteHash};
+pub use self::invariants::InvariantViolation;
 pub use self::owner::{ClientConnection, Incarnation, ReplaySource};
 pub use self::request_result::RequestResult;
 pub use self::sector_size::{InvalidSectorSize, SectorSize, SectorSizeRecord};

@@ -1,5 +1,6 @@
 //! Errors of the object store's content.
 
+use snapdisk_format::manifest::InvariantViolation;
 use snapdisk_format::{DecodeError, FORMAT_VERSION};
 use snapdisk_model::CatalogError;
 use snapdisk_store::{RequestError, StoreError};
@@ -20,6 +21,9 @@ pub enum ObjectError {
     /// The commit was not sent. A retry of each of its requests gets that request's own outcome.
     #[error("a commit repeats the request that object {key} records")]
     RepeatedRequest { key: String },
+    /// The commit was not sent. The cause is a bug, or a stored manifest that no server has written.
+    #[error("a change of object {key} is invalid: {cause}")]
+    InvalidCommit { key: String, cause: InvariantViolation },
     #[error("the store has not served object {key} within {timeout:?}")]
     TimedOut { key: String, timeout: std::time::Duration },
     #[error(transparent)]
@@ -51,6 +55,7 @@ impl From<ObjectError> for CatalogError {
                 Self::Damaged(error.to_string())
             }
             ObjectError::NewerFormat { .. } => Self::FailedPrecondition(error.to_string()),
+            ObjectError::InvalidCommit { .. } => Self::Internal(error.to_string()),
             ObjectError::RepeatedRequest { .. }
             | ObjectError::TimedOut { .. }
             | ObjectError::Store(_) => Self::Unavailable(error.to_string()),

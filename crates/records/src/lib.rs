@@ -13,7 +13,7 @@ mod version;
 
 pub use error::ObjectError;
 pub use index::{list_complete_index, parse_index_entries};
-pub use manifest::{begin_manifest_swap, swap_manifest};
+pub use manifest::{ManifestCommit, begin_manifest_swap, swap_manifest};
 pub use records::*;
 pub use repair::{RecordDamage, find_record_damage};
 pub use requests::{

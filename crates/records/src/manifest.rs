@@ -1,4 +1,4 @@
-//! The replacement of a manifest by a server that does not own the volume.
+//! The compare-and-swap of a manifest.
 
 use bytes::Bytes;
 use futures::future::join;
@@ -14,9 +14,49 @@ use crate::records::{SwapOutcome, Versioned, begin_replacement};
 use crate::requests::archive_manifest_requests;
 use crate::rollback::VersionUpdate;
 use crate::snapshot_copy::update_snapshot_copy;
-use crate::version::VersionedRecord;
 
-/// Replaces `current` with `next`, which gets a new version and commit identifier.
+/// The successor of a stored manifest, with verified invariants.
+pub struct ManifestCommit<'a> {
+    current: &'a Versioned<Manifest>,
+    next: Manifest,
+}
+
+impl<'a> ManifestCommit<'a> {
+    /// Sets the fields of `next` that derive from the change, and checks its invariants. Every
+    /// replacement of a readable manifest starts here.
+    pub fn prepare(
+        current: &'a Versioned<Manifest>,
+        next: Manifest,
+        commit_id: u64,
+        committer: Committer,
+    ) -> Result<Self, ObjectError> {
+        let mut next = Manifest { version: current.version.wrapping_add(1), commit_id, ..next };
+        next.record_write_loss(current, committer);
+        next.record_superseded_result(current);
+        next.check_transition(current).map_err(|cause| {
+            tracing::error!(volume = %current.id, %cause, "refused an invalid change of a manifest");
+            ObjectError::InvalidCommit { key: get_manifest_key(current.id), cause }
+        })?;
+        Ok(Self { current, next })
+    }
+
+    pub fn get_manifests(&self) -> (&Versioned<Manifest>, &Manifest) {
+        (self.current, &self.next)
+    }
+
+    /// Sends the compare-and-swap, and leaves the update of the version record to the caller. A
+    /// repetition sends the same bytes.
+    pub async fn begin_swap(
+        &self,
+        runtime: &Runtime,
+        store: &Store,
+    ) -> Result<(SwapOutcome<Manifest>, VersionUpdate), ObjectError> {
+        let key = get_manifest_key(self.current.id);
+        begin_replacement(runtime, store, &key, self.current, self.next.clone()).await
+    }
+}
+
+/// Replaces `current` with `next`, on a server that does not own the volume.
 pub async fn swap_manifest(
     runtime: &Runtime,
     store: &Store,
@@ -36,19 +76,15 @@ pub async fn begin_manifest_swap(
     runtime: &Runtime,
     store: &Store,
     current: &Versioned<Manifest>,
-    next: Manifest,
+    mut next: Manifest,
 ) -> Result<(SwapOutcome<Manifest>, VersionUpdate), ObjectError> {
     let earlier_lease = current.get_earlier_lease();
     if !earlier_lease.is_zero() && next.ends_attachment(current) {
         runtime.sleep(earlier_lease).await;
     }
-    let mut next = Manifest { version: current.version, ..next };
     archive_manifest_requests(store, current, &mut next).await?;
-    next.advance_version(runtime);
-    next.record_write_loss(current, Committer::NonOwner);
-    next.record_superseded_result(current);
-    let (outcome, update) =
-        begin_replacement(runtime, store, &get_manifest_key(current.id), current, next).await?;
+    let commit = ManifestCommit::prepare(current, next, runtime.random_u64(), Committer::NonOwner)?;
+    let (outcome, update) = commit.begin_swap(runtime, store).await?;
     let (SwapOutcome::Applied(stored) | SwapOutcome::Superseded(stored)) = &outcome;
     if current.state == VolumeState::Creating && stored.state == VolumeState::Ready {
         let (store, key) =

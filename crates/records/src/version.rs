@@ -2,7 +2,6 @@
 
 use snapdisk_format::cluster::ClusterRecord;
 use snapdisk_format::log::LogState;
-use snapdisk_format::manifest::Manifest;
 use snapdisk_runtime::Runtime;
 
 pub trait VersionedRecord {
@@ -22,4 +21,4 @@ macro_rules! implement_versioned_record {
     )*};
 }
 
-implement_versioned_record!(ClusterRecord, LogState, Manifest);
+implement_versioned_record!(ClusterRecord, LogState);

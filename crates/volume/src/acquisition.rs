@@ -12,7 +12,7 @@ use snapdisk_blockmap::map::prefetch_upper_pages;
 use snapdisk_catalog::end_sessions;
 use snapdisk_format::log::{BatchRecord, convert_to_milliseconds};
 use snapdisk_format::manifest::{Durability, Incarnation, Manifest, VolumeState};
-use snapdisk_format::{Epoch, ExportToken, LogId, VolumeId};
+use snapdisk_format::{ExportToken, LogId, VolumeId};
 use snapdisk_log::Log;
 use snapdisk_log::lease::Fenced;
 use snapdisk_log::recovery::ClosedLogCache;
@@ -255,11 +255,7 @@ impl Acquirer {
                 }
                 next.add_owner_to_replay();
                 if !current.is_epoch_complete {
-                    next.token = ExportToken(runtime.random_u64());
-                    next.connections.clear();
-                    if let Some(attachment) = &mut next.attachment {
-                        attachment.is_replay_pending = true;
-                    }
+                    next.abandon_write_cache(ExportToken(runtime.random_u64()));
                 }
                 if next.attachment.is_some() {
                     // The gateway's waiting reads would otherwise fetch these pages one by one.
@@ -270,9 +266,7 @@ impl Acquirer {
                 }
                 runtime.mark_coverage("volume_takeover_attempted");
             }
-            next.epoch = Epoch(current.epoch.0 + 1);
-            next.is_epoch_complete = false;
-            next.owner = Some(owner.clone());
+            next.start_epoch(owner.clone());
             next.set_write_cache_enabled(self.is_write_back_session_expected(&next));
             if next.replay.len() > 1 {
                 runtime.mark_coverage("replay_of_several_logs");

@@ -57,8 +57,9 @@ async fn duplicate_snapshot(cluster: &Cluster, volume_id: &str, snapshot_count: 
     let object = store.get(&key).await.unwrap().unwrap();
     let mut manifest = Manifest::decode(&key, &object.bytes).unwrap();
     let first = manifest.snapshots[0].clone();
-    manifest.last_snapshot_id = SnapshotId(snapshot_count);
-    manifest.snapshots.extend((2..=snapshot_count).map(SnapshotId).map(|id| Snapshot {
+    manifest.last_snapshot_id = SnapshotId(first.id.0 + snapshot_count - 1);
+    let ids = (first.id.0 + 1..=manifest.last_snapshot_id.0).map(SnapshotId);
+    manifest.snapshots.extend(ids.map(|id| Snapshot {
         id,
         root_id: id,
         sector_size: Default::default(),

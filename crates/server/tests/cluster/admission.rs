@@ -17,6 +17,11 @@ fn concurrent_handshakes_read_a_large_manifest_in_batches() {
         create_snapshot(cluster, "first").await;
         let mut manifest = cluster.read_manifest("v0").await;
         manifest.snapshots.resize(9_000, manifest.snapshots[0].clone());
+        for snapshot in &mut manifest.snapshots[1..] {
+            manifest.last_snapshot_id.0 += 1;
+            (snapshot.id, snapshot.root_id) =
+                (manifest.last_snapshot_id, manifest.last_snapshot_id);
+        }
         let key = get_manifest_key(manifest.id);
         cluster.objects.put(&key, manifest.encode(&key), PutCondition::Always).await.unwrap();
         let export_name = get_write_back_name(&manifest);

@@ -147,7 +147,12 @@ fn attachment_without_an_owner_outlasts_the_earlier_lease() {
         let attachment = Attachment { earlier_lease_milliseconds: 1000, ..attachment };
         for (attachment, expected_seconds) in [(Some(attachment), 0), (None, 1)] {
             let (current, start) = (read_manifest(store, id).await.unwrap(), runtime.now());
-            let next = Manifest { attachment, ..current.value.clone() };
+            let mut next = current.value.clone();
+            next.replace_attachment(
+                attachment,
+                true,
+                snapdisk_format::ExportToken(runtime.random_u64()),
+            );
             swap_manifest(runtime, store, &current, next).await.unwrap();
             assert_eq!((runtime.now() - start).as_secs(), expected_seconds);
         }

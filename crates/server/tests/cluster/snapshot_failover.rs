@@ -340,7 +340,8 @@ fn retried_run_of_the_schedules_reports_the_snapshot_of_its_first_attempt() {
         client.write(0, create_block(2)).await.unwrap();
         cluster.kill_node(0);
         assert_eq!(run_schedules_with_age(cluster, 0).await, (1, 1));
-        set_snapshot_interval(cluster, 3600).await;
+        // No further snapshot becomes due.
+        set_snapshot_interval(cluster, 0).await;
         cluster.sleep(200.0).await;
         assert_eq!(run_schedules_with_age(cluster, 210).await, (0, 1));
         assert_eq!(run_schedules_with_age(cluster, 60).await, (0, 0));

@@ -183,12 +183,10 @@ impl Volume {
     ) -> Result<(), VolumeError> {
         let edit = |manifest: &mut Manifest| {
             let (attachment, endpoint) = next.clone().unzip();
-            let ended = std::mem::replace(&mut manifest.attachment, attachment);
+            let is_clean = matches!(detach_kind, DetachKind::Clean { .. });
+            let token = ExportToken(self.0.context.runtime.random_u64());
+            let ended = manifest.replace_attachment(attachment, is_clean, token);
             update_latest_attachment(manifest, ended.as_ref(), endpoint.flatten());
-            manifest.token = ExportToken(self.0.context.runtime.random_u64());
-            if ended.is_some() && !matches!(detach_kind, DetachKind::Clean { .. }) {
-                manifest.gateway_token = Some(manifest.token);
-            }
             if let DetachKind::Requested(_, request_id, _) = detach_kind {
                 record_request(manifest, request_id);
             }

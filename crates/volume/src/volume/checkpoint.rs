@@ -10,11 +10,12 @@ use parking_lot::Mutex;
 use snapdisk_blockmap::map::{Change, Relocation, write_root};
 use snapdisk_blockmap::object_cache::ObjectCache;
 use snapdisk_catalog::LOSS_REPLY_DELAY;
+use snapdisk_format::manifest::write_loss::Committer;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::root::Root;
 use snapdisk_format::{BlockIndex, ObjectId};
 use snapdisk_log::WritePosition;
-use snapdisk_records::{ObjectError, SwapOutcome, VersionedRecord, archive_manifest_requests};
+use snapdisk_records::{ManifestCommit, ObjectError, SwapOutcome, archive_manifest_requests};
 use tokio::sync::oneshot;
 
 use super::batch::{Batch, EVICTED_BATCH_POLL_INTERVAL, Source};
@@ -90,9 +91,7 @@ impl Volume {
         let edit = move |manifest: &mut Manifest| {
             let output = edit(manifest)?;
             if kind != ReleaseKind::Discard || manifest.state != VolumeState::Ready {
-                manifest.owner = None;
-                manifest.replay.clear();
-                manifest.spill = None;
+                manifest.remove_owner();
             }
             Ok(output)
         };
@@ -360,13 +359,15 @@ impl Volume {
         self.0.state.update(|state| state.record_exclusivity(&mut next, runtime.now()));
         self.0.state.update(|state| state.record_write_cache(&mut next));
         if next != manifest.value {
-            next.advance_version(runtime);
-            next.record_superseded_result(&manifest);
-            let now = runtime.now();
-            self.0.state.read(|state| state.record_write_loss(&mut next, covered.is_some(), now));
+            next.last_write_loss = self.get_last_write_loss();
+            let saves_all_writes =
+                covered.is_some() && !self.0.state.read(State::is_replay_pending);
             let is_stopping = context.is_stopping.load(Ordering::Relaxed);
             self.0.state.read(|state| state.record_connections(&mut next, is_stopping));
-            match self.store_manifest(&manifest, &next).await? {
+            let committer = Committer::Owner { saves_all_writes };
+            let commit = ManifestCommit::prepare(&manifest, next, runtime.random_u64(), committer)?;
+            let (_, next) = commit.get_manifests();
+            match self.store_manifest(&commit).await? {
                 SwapOutcome::Applied(stored) => manifest = Arc::new(stored),
                 // Only a takeover or this release lets another server write a newer manifest.
                 SwapOutcome::Superseded(stored) if is_release && stored.version > next.version => {

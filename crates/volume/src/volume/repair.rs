@@ -7,8 +7,8 @@ use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_log::{repair_owned_record, retry_write};
 use snapdisk_records::{
-    SwapOutcome, Versioned, advance_version_record, attempt_snapshot_copy, begin_replacement,
-    find_record_damage, have_equal_snapshots,
+    ManifestCommit, SwapOutcome, advance_version_record, attempt_snapshot_copy, find_record_damage,
+    have_equal_snapshots,
 };
 
 use super::{Volume, VolumeError};
@@ -18,23 +18,16 @@ impl Volume {
         self.0.context.object_cache.require_damage_proofs()
     }
 
-    /// Replaces the manifest `current`, or a damaged one, by `next`.
+    /// Stores `commit`, even if the stored manifest has been damaged since it was read.
     pub(super) async fn store_manifest(
         &self,
-        current: &Versioned<Manifest>,
-        next: &Manifest,
+        commit: &ManifestCommit<'_>,
     ) -> Result<SwapOutcome<Manifest>, VolumeError> {
+        let (current, next) = commit.get_manifests();
         let context = &self.0.context;
         let key = &get_manifest_key(self.0.id);
         let swap = || async {
-            let (outcome, update) = match begin_replacement(
-                &context.runtime,
-                &context.store,
-                key,
-                current,
-                next.clone(),
-            )
-            .await
+            let (outcome, update) = match commit.begin_swap(&context.runtime, &context.store).await
             {
                 // A release may have been applied, and then the damaged version is the next owner's.
                 Err(error) if error.is_damage() && next.owner.is_some() => {

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use snapdisk_format::manifest::write_loss::{Committer, WriteLoss};
+use snapdisk_format::manifest::write_loss::WriteLoss;
 use snapdisk_format::manifest::{GatewayPosition, Manifest, VolumeState};
 use snapdisk_format::{EntryNumber, SegmentId, SegmentPosition, WriteSequence};
 use snapdisk_log::WritePosition;
@@ -227,13 +227,6 @@ impl State {
                 connection.is_server_stopping |= connection.server.log == owner.log;
             }
         }
-    }
-
-    /// Updates the last write loss in `next`, the successor of the current manifest.
-    pub fn record_write_loss(&self, next: &mut Manifest, is_checkpoint: bool, now: Instant) {
-        next.last_write_loss.add_age(now - self.manifest_stored_at);
-        let saves_all_writes = is_checkpoint && !self.is_replay_pending;
-        next.record_write_loss(&self.manifest, Committer::Owner { saves_all_writes });
     }
 
     /// Records that `manifest` is stored. `covered` is the end of its frozen writes, if it has any.
