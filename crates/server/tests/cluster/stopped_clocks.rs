@@ -279,9 +279,8 @@ fn waits_for_the_stores_date_close_no_forwarded_connection() {
     overwrite_shared_block(3, 8, 32);
 }
 
-/// An open bug: a write can still wait for over 1 s, which makes its connection's next one look old.
+/// A write that waited for over 1 s would make its connection's next one look old.
 #[test]
-#[should_panic(expected = "a healthy connection was closed")]
 fn waits_for_the_stores_date_close_none_of_dozens_of_connections() {
     for (server_count, connection_count) in [(1, 24), (1, 48), (3, 32), (1, 64), (3, 64)] {
         overwrite_shared_block(server_count, connection_count, 1);

@@ -347,10 +347,7 @@ impl WriteGuard {
                 WriteRefusal::ClockUnchecked => {
                     let hold = hold.get_or_insert_with(create_hold);
                     hold.set_waiting_for_date(true);
-                    self.wait_as_writer(Box::pin(
-                        self.filter.clock_monitor.date_requests.wait_for_date(),
-                    ))
-                    .await;
+                    self.wait_as_writer(Box::pin(self.wait_for_date(pending.resend_time))).await;
                     hold.set_waiting_for_date(false);
                 }
             }
@@ -525,6 +522,16 @@ impl WriteGuard {
         let can_wait =
             self.needs_store_dates && runtime.now() < self.get_date_wait_deadline(resend_time);
         can_wait.then(|| clock_monitor.date_requests.get_checked_time()).flatten()
+    }
+
+    /// The connection's socket is not read during this wait. If that lasted for half the stall limit,
+    /// the [`SocketMonitor`] would give the next write this one's age. Its clock lags by two ticks,
+    /// so the wait ends two ticks after the deadline for starting it.
+    async fn wait_for_date(&self, resend_time: Instant) {
+        let AbandonedWriteFilter { runtime, clock_monitor, config, .. } = &*self.filter;
+        let end_time = self.get_date_wait_deadline(resend_time) + config.get_tick_interval() * 2;
+        let date = clock_monitor.date_requests.wait_for_date();
+        runtime.timeout(end_time - runtime.now(), date).await.ok();
     }
 
     fn get_date_wait_deadline(&self, resend_time: Instant) -> Instant {
