@@ -44,6 +44,10 @@ const MAX_KEYS_PER_DELETE: usize = 1000;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
 const MAX_THROTTLED_BACKOFF: Duration = Duration::from_secs(2);
+/// All later commits of a log wait for its oldest entry, so that is retried sooner when throttled.
+const MAX_FAST_RETRY_BACKOFF: Duration = Duration::from_millis(80);
+/// Limits those PUTs, and so the attempts that they add on a store that throttles all writes.
+const MAX_FAST_RETRY_COUNT: usize = 4;
 /// The slowest transfer that is not treated as a hang.
 const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
 /// An attempt that takes this fraction of its timeout is a sign of congestion. With the defaults,
@@ -104,6 +108,7 @@ struct Shared {
     config: StoreConfig,
     classes: [ClassState; RequestClass::ALL.len()],
     shards: Vec<ShardLimiter>,
+    fast_retry_permits: Semaphore,
     health: Health,
     date_observer: Option<Arc<dyn DateObserver>>,
     entry_latency: Mutex<EntryLatency>,
@@ -168,6 +173,7 @@ impl Store {
             config,
             classes,
             shards,
+            fast_retry_permits: Semaphore::new(MAX_FAST_RETRY_COUNT),
             entry_latency: Mutex::default(),
             health: Health::new(shard_count),
             date_observer,
@@ -485,7 +491,7 @@ impl Store {
         let mut retry_count = 0_u32;
         let mut backoff = Backoff::new(INITIAL_BACKOFF, MAX_THROTTLED_BACKOFF);
         let (mut first_sent_at, mut first_rejected_at, mut has_warned) = (None, None, false);
-        let mut failing_since = None;
+        let (mut failing_since, mut fast_retry_permit) = (None, None);
         loop {
             let timeout = base_timeout * 2_u32.pow((retry_count / 2).min(3));
             // Queueing must not count towards the timeout: under overload, every request would be
@@ -555,7 +561,21 @@ impl Store {
                 true => MAX_THROTTLED_BACKOFF,
                 false => MAX_BACKOFF,
             };
-            runtime.sleep(runtime.random_duration(backoff.take_delay().min(max_backoff))).await;
+            let max_delay = backoff.take_delay().min(match fast_retry_permit {
+                Some(_) if is_throttled => MAX_FAST_RETRY_BACKOFF,
+                _ => max_backoff,
+            });
+            let delay = runtime.random_duration(max_delay);
+            if is_throttled
+                && class == RequestClass::LogEntryWrite
+                && max_delay > MAX_FAST_RETRY_BACKOFF
+            {
+                // The completion of an earlier entry passes its permit on, which ends this backoff.
+                let permit = self.0.fast_retry_permits.acquire();
+                fast_retry_permit = runtime.timeout(delay, permit).await.ok();
+            } else {
+                runtime.sleep(delay).await;
+            }
             retry_count = retry_count.saturating_add(1);
         }
     }
