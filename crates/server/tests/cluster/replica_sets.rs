@@ -75,7 +75,14 @@ fn connections_and_unflushed_writes_survive_changes_of_the_class() {
             assert_eq!(set_durability(cluster, request_id, "v0", class).await, class);
             assert_eq!(client.read(0, BLOCK_BYTES).await.unwrap(), create_block(request_id));
             wait_for_peers(cluster, 0).await;
-            let latency = measure_commit(cluster, &client).await;
+            let count_date_waits = || cluster.get_event_count("write_waited_for_date");
+            let date_wait_count = count_date_waits();
+            let mut latency = measure_commit(cluster, &client).await;
+            // The first write of a replicated epoch can wait for one GET, which checks the clock.
+            if class == Replicated && count_date_waits() > date_wait_count {
+                assert!(latency < 2 * STORE_ROUND_TRIP, "the first commit took {latency:?}");
+                latency = measure_commit(cluster, &client).await;
+            }
             assert_eq!(latency < STORE_ROUND_TRIP, class == Replicated, "{class}: {latency:?}");
             assert_eq!(cluster.get_owner_name("v0").await.unwrap(), "server-0");
         }

@@ -530,6 +530,7 @@ impl WriteGuard {
     async fn wait_for_date(&self, resend_time: Instant) {
         let AbandonedWriteFilter { runtime, clock_monitor, config, .. } = &*self.filter;
         let end_time = self.get_date_wait_deadline(resend_time) + config.get_tick_interval() * 2;
+        runtime.mark_coverage("write_waited_for_date");
         let date = clock_monitor.date_requests.wait_for_date();
         runtime.timeout(end_time - runtime.now(), date).await.ok();
     }

@@ -1,5 +1,7 @@
 //! Open bugs at peak load. Each test expects the symptom of its bug.
 
+use std::cell::Cell;
+
 use snapdisk_api::DurabilityClass;
 
 use super::{Event, Fleet, SATURATION_EVENTS, create_large_fleet, create_saturated_fleet};
@@ -17,13 +19,24 @@ fn commits_end_soon_after_an_outage_of_slow_shards() {
         shard_count: 2,
         shard_bytes_per_second: 930_000,
     };
-    fleet.run_events(&[Event::Wait(30), Event::StoreOutage], |outcomes| {
-        let [normal_ms, max_ms] = [0, 1].map(|it| outcomes[it].latencies.get_percentile_ms(100.0));
-        assert!(normal_ms <= 5000.0, "the shards are too slow for the load: {normal_ms} ms");
-        let seconds = outcomes[1].settled_seconds;
-        assert!(seconds <= 45, "commits stayed slow after the outage of 30 s: until {seconds} s");
-        assert!(max_ms <= 35_000.0, "a commit outlasted the outage of 30 s: {max_ms} ms");
-    });
+    // One run in eight has a commit of over 5 s before the outage, so the outage's effect is unknown.
+    let skipped_count = Cell::new(0);
+    for seed in 1..=8 {
+        fleet.run_seeded_events(seed, &[Event::Wait(30), Event::StoreOutage], |outcomes| {
+            let [normal_ms, max_ms] =
+                [0, 1].map(|it| outcomes[it].latencies.get_percentile_ms(100.0));
+            if normal_ms > 5000.0 {
+                return skipped_count.set(skipped_count.get() + 1);
+            }
+            let seconds = outcomes[1].settled_seconds;
+            assert!(
+                seconds <= 45,
+                "commits stayed slow after the outage of 30 s: until {seconds} s"
+            );
+            assert!(max_ms <= 35_000.0, "a commit outlasted the outage of 30 s: {max_ms} ms");
+        });
+    }
+    assert!(skipped_count.get() < 4, "the shards are too slow for the load in half of the seeds");
 }
 
 /// A third of the seeds show it, and any change of the code changes which ones.
