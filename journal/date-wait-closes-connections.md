@@ -16,7 +16,9 @@ The conditions for applying a write are unchanged, and an overtaken holder check
 With debug builds on an overloaded host, the finder's script saw a closed connection in 3 of 10 runs before the fix, and in 1 of 10 after it.
 That one is not diagnosed. A pause of the server by the host would explain it, which is a known issue (`delayed_connection_survives_beside_another_writer`).
 
-## Dozens of connections: open
+## Dozens of connections
+
+Superseded by [Four tests passed only with their seeds](seed-dependent-tests.md).
 
 An independent test of this fix, by a model, still had a connection closed in 4 of 11 runs with 16 to 48 writers, and in none of 4 without the wait.
 The probable cause is that a wait can start just before the deadline, and a stall of 1 s makes the connection's next write count as old.
