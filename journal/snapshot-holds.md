@@ -10,7 +10,7 @@ GC [called every server](gc-under-a-link-without-a-lease.md) for every snapshot 
 
 The gateway's first `OpenSnapshot` stores an object under the volume's prefix, and then reads the manifest. GC reads the manifest, and then lists that prefix.
 This is the protocol of a fork's pin, so GC sees the hold, or the attach sees the deletion. The hold replaces the lease's PUT, so an attach has no further round trip.
-A detach costs one DELETE. GC calls the servers only for an expired lease or an overdue temporary snapshot.
+A detach costs a GET, a PUT and a DELETE. GC calls the servers only for an expired lease or an overdue temporary snapshot.
 
 | Option, not built | Defect |
 |---|---|
@@ -30,7 +30,11 @@ clone of the disk, and is left alone. `gc` and `snapshot list` show what remains
   That alone did not suffice with a create-only PUT, whose retry needs a GET. The unconditional PUT takes 7 s there, as does the read of the manifest.
 - The hold of a lost host keeps its snapshot's space until an operator releases it. So does a late duplicate of a hold's PUT after its release.
 - Leases were per link, and so also covered the clones of a virtual machine, which share one hold. The server of a link therefore checks the hold every 5 minutes,
-  and restores it. A deletion and a collection within that time after one clone's detach fail the others.
+  and restores it. At first a collection within that time after one clone's detach failed the others. A gateway's release now replaces the hold with a lease.
+  So a deleted snapshot keeps its space for up to 30 minutes after a detach, and a clone fails only if it is cut off for about that long.
+- An independent test, by a model, deleted a snapshot during a reload. The new process had no confirmed hold, so its mount failed, and the old hold leaked, as it did
+  after a refused resume. The resume state now names the last confirmed hold, which the server accepts instead.
+- A reload needs a PUT. While the store refused PUTs for 45 s, a reload took 45 s, against 2 s with leases.
 
 ## Tests
 

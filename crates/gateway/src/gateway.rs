@@ -84,6 +84,7 @@ impl<C: Completion + Send + 'static> Gateway<C> {
                 checksum_seed,
                 servers: Vec::new(),
                 cluster_log: None,
+                confirmed_hold: None,
             };
             Ok::<_, GatewayError>((state, attached.owner))
         };
@@ -97,7 +98,8 @@ impl<C: Completion + Send + 'static> Gateway<C> {
         if let Some((ring, recovered)) = ring {
             device.set_ring(ring, recovered)?;
         }
-        let hold = HoldState::register_hold(&runtime, &config, export);
+        let hold =
+            HoldState::register_hold(&runtime, &config, export, initial_state.confirmed_hold);
         // On a slow store, the lookup can use most of the timeout before the hold's PUT starts.
         let deadline = match hold {
             Some(_) => deadline.max(runtime.now() + config.call_timeout * 2),
@@ -126,7 +128,8 @@ impl<C: Completion + Send + 'static> Gateway<C> {
     pub fn get_resume_state(&self) -> ResumeState {
         let cluster = &self.context.cluster;
         let (servers, cluster_log) = (cluster.list_servers(None), cluster.get_cluster_log());
-        ResumeState { servers, cluster_log, ..self.initial_state.clone() }
+        let confirmed_hold = self.context.hold.as_ref().and_then(HoldState::get_confirmed_id);
+        ResumeState { servers, cluster_log, confirmed_hold, ..self.initial_state.clone() }
     }
 
     /// Returns once a server has accepted a new connection and has read the store, as a resume needs.

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use snapdisk_format::LogId;
 use snapdisk_format::manifest::Incarnation;
+use snapdisk_format::{AttachmentId, LogId};
 use snapdisk_protocol::gateway::{Call, Export, Resolved};
 use snapdisk_runtime::{Network, Runtime};
 
@@ -15,7 +15,8 @@ use crate::error::GatewayError;
 /// Keeps the list of servers from growing with each resume.
 const MAX_SAVED_SERVER_COUNT: usize = 64;
 
-/// Only `servers` and `cluster_log` change during an attachment, and older values stay valid.
+/// Only `servers`, `cluster_log` and `confirmed_hold` change during an attachment, and older values
+/// stay valid.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResumeState {
     pub export: Export,
@@ -27,6 +28,9 @@ pub struct ResumeState {
     pub(crate) checksum_seed: u64,
     pub servers: Vec<String>,
     pub(crate) cluster_log: Option<LogId>,
+    /// Keeps a snapshot that is deleted before the next process has stored its own hold.
+    #[serde(default)]
+    pub(crate) confirmed_hold: Option<AttachmentId>,
 }
 
 /// Whether a command names the volume and the cluster of a [`ResumeState`].

@@ -14,6 +14,8 @@ pub(crate) struct HoldState {
     hold: SnapshotHold,
     /// A server has stored the hold, and has then found that the snapshot is not deleted.
     is_confirmed: Watch<bool>,
+    /// The confirmed hold of the process that this one resumes.
+    previous_id: Option<AttachmentId>,
 }
 
 impl HoldState {
@@ -22,17 +24,23 @@ impl HoldState {
         runtime: &Runtime,
         config: &GatewayConfig,
         export: Export,
+        previous_id: Option<AttachmentId>,
     ) -> Option<Self> {
         let Export::Snapshot { volume, snapshot } = export else { return None };
         let hold = SnapshotHold { volume, snapshot, id: AttachmentId(runtime.random_u64()) };
         if let Some(registry) = &config.hold_registry {
             registry.add_hold(hold);
         }
-        Some(Self { hold, is_confirmed: Watch::new(false) })
+        Some(Self { hold, is_confirmed: Watch::new(false), previous_id })
     }
 
     pub fn is_confirmed(&self) -> bool {
         *self.is_confirmed.lock()
+    }
+
+    /// Returns the hold that lets this gateway open its snapshot after a deletion.
+    pub fn get_confirmed_id(&self) -> Option<AttachmentId> {
+        self.is_confirmed().then_some(self.hold.id).or(self.previous_id)
     }
 
     /// Returns `None` if `server` has format version 3.
@@ -42,8 +50,8 @@ impl HoldState {
         config: &GatewayConfig,
         server: &Incarnation,
     ) -> Result<Option<(Opened, Connection)>, Refusal> {
-        let (holder, is_confirmed) = (config.holder.clone(), self.is_confirmed());
-        let call = Call::OpenSnapshot { hold: self.hold, holder, is_confirmed };
+        let (holder, confirmed_id) = (config.holder.clone(), self.get_confirmed_id());
+        let call = Call::OpenSnapshot { hold: self.hold, holder, confirmed_id };
         let link = cluster.call_server_if_supported(server, &call).await?;
         self.is_confirmed.update(|is_confirmed| *is_confirmed |= link.is_some());
         Ok(link)

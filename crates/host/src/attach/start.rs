@@ -206,15 +206,19 @@ impl Attachment<'_> {
     }
 }
 
-/// Fails unless the target of `gateway` still names its snapshot. Detaches if it names another one.
+/// Fails unless the target of `gateway` still names its snapshot. If that snapshot has been deleted,
+/// it detaches, which releases the holds of this process and of the dead one.
 async fn check_snapshot_name(gateway: &NbdGateway) -> Result<(), GatewayError> {
     let timeout = gateway.get_config().attach_timeout;
     let result = tokio::time::timeout(timeout, gateway.probe_cluster()).await.map_err(|_| {
         let last_error = "no server resolved the snapshot's name".to_owned();
         GatewayError::AttachTimeout { timeout, last_error }
     })?;
-    if let Err(GatewayError::SnapshotNameReused(_)) = result {
-        gateway.detach().await?;
+    match result {
+        Err(GatewayError::SnapshotNameReused(_)) => gateway.detach().await.and(result),
+        Err(GatewayError::Rejected(_)) => {
+            gateway.detach().await.and(Err(GatewayError::AttachmentEnded))
+        }
+        result => result,
     }
-    result
 }

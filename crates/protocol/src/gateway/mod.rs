@@ -38,9 +38,10 @@ pub enum Call {
     /// Only for the server that `Locate` returned. Ends the attachment's earlier link, and returns
     /// [`Opened`].
     Open(Export),
-    /// Like `Open` for a snapshot. Unless an earlier success has made the hold `is_confirmed`, the
-    /// server first stores it. A server of format version 3 rejects this call and the next.
-    OpenSnapshot { hold: SnapshotHold, holder: String, is_confirmed: bool },
+    /// Like `Open` for a snapshot. `confirmed_id` is the hold of the last such call that succeeded, in
+    /// this process or the one that it resumes. Unless that is `hold`, the server first stores `hold`.
+    /// A server of format version 3 rejects this call and the next.
+    OpenSnapshot { hold: SnapshotHold, holder: String, confirmed_id: Option<AttachmentId> },
     /// Returns `()`, also if the hold does not exist.
     ReleaseHold(SnapshotHold),
     /// Returns `padding`, to show that large packets pass both ways.

@@ -152,7 +152,7 @@ impl GatewayService {
                 encode_message(&Box::pin(route_request).await)
             }
             Call::Echo { padding, .. } => encode_message(&Ok::<_, Refusal>(padding)),
-            Call::ReleaseHold(hold) => encode_message(&release_hold(&self.node.store, hold).await),
+            Call::ReleaseHold(hold) => encode_message(&release_hold(&self.node, hold).await),
             Call::Open(_) | Call::OpenSnapshot { .. } => {
                 let result = Box::pin(self.open_link(&call)).await;
                 if result.is_ok() {
@@ -176,8 +176,8 @@ impl GatewayService {
             Call::Open(ExportId::Snapshot { volume, snapshot }) => {
                 wrap_snapshot(open_leased_snapshot(&self.node, volume, snapshot).await?)
             }
-            Call::OpenSnapshot { hold, ref holder, is_confirmed } => {
-                wrap_snapshot(open_held_snapshot(&self.node, hold, holder, is_confirmed).await?)
+            Call::OpenSnapshot { hold, ref holder, confirmed_id } => {
+                wrap_snapshot(open_held_snapshot(&self.node, hold, holder, confirmed_id).await?)
             }
             _ => unreachable!("{call:?} opens no link"),
         };

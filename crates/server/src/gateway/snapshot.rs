@@ -8,7 +8,7 @@ use snapdisk_cluster::Node;
 use snapdisk_format::envelope::Record;
 use snapdisk_format::manifest::{Snapshot, SnapshotKind};
 use snapdisk_format::snapshot_hold::{HoldRecord, SnapshotHold};
-use snapdisk_format::{Feature, SnapshotId, VolumeId};
+use snapdisk_format::{AttachmentId, Feature, SnapshotId, VolumeId};
 use snapdisk_protocol::gateway::Refusal;
 use snapdisk_records::{read_manifest, read_snapshot_source};
 use snapdisk_runtime::Task;
@@ -28,19 +28,21 @@ pub(super) async fn open_held_snapshot(
     node: &Arc<Node>,
     hold: SnapshotHold,
     holder: &str,
-    is_confirmed: bool,
+    confirmed_id: Option<AttachmentId>,
 ) -> Result<OpenSnapshot, Refusal> {
     let (store, SnapshotHold { volume, snapshot: id, .. }) = (&node.store, hold);
     let record = HoldRecord {
         holder: holder.chars().take(MAX_HOLDER_CHARACTERS).collect(),
         created_at_unix_seconds: node.runtime.get_unix_time().as_secs(),
     };
+    let confirmed_hold = confirmed_id.map(|id| SnapshotHold { id, ..hold });
+    let is_confirmed = confirmed_hold == Some(hold);
     if !is_confirmed {
         write_hold(store, hold, &record).await?;
     }
-    let result = find_served_snapshot(store, volume, id, is_confirmed.then_some(hold)).await;
+    let result = find_served_snapshot(store, volume, id, confirmed_hold).await;
     if result == Err(Refusal::AttachmentEnded) {
-        release_hold(store, hold).await?;
+        delete_hold(store, hold).await?;
     }
     let reader = SnapshotReader::new(node.object_cache.clone(), volume, &result?);
     // A collector of format version 3 ignores holds.
@@ -80,7 +82,17 @@ pub(super) async fn open_leased_snapshot(
     Ok((SnapshotReader::new(node.object_cache.clone(), volume, &snapshot), task))
 }
 
-pub(super) async fn release_hold(store: &Store, hold: SnapshotHold) -> Result<(), Refusal> {
+/// Replaces `hold` with a lease. Clones of the gateway's virtual machine share the hold, and the lease
+/// keeps their snapshot until [`repair_hold`] has restored it.
+pub(super) async fn release_hold(node: &Node, hold: SnapshotHold) -> Result<(), Refusal> {
+    // Without the hold, the volume may be gone, and no collection would delete the lease.
+    if has_hold(&node.store, hold).await? {
+        write_lease(node, hold.volume, hold.snapshot).await?;
+    }
+    delete_hold(&node.store, hold).await
+}
+
+async fn delete_hold(store: &Store, hold: SnapshotHold) -> Result<(), Refusal> {
     store.delete(&[hold.get_key()]).await.map_err(convert_store_error)
 }
 

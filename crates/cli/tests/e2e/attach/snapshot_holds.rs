@@ -1,6 +1,8 @@
 //! The holds of snapshots' gateways, as a host and an operator end them.
 
-use super::socket::attach_volume;
+use serde_json::json;
+
+use super::socket::{attach_volume, expect_chunk};
 use super::start_cluster;
 use crate::harness::{Cluster, wait_until};
 
@@ -28,6 +30,37 @@ async fn resume_or_next_attach_releases_only_the_hold_of_a_killed_gateway() {
         assert!(attachment.process.terminate().await.success());
         assert_eq!(list_hold_ids(&cluster).await, expected);
     }
+}
+
+#[tokio::test]
+async fn refused_resume_of_a_deleted_snapshot_releases_its_hold() {
+    let cluster = start_cluster(1, "").await;
+    cluster.run_cli("snapshot create work@one").await.expect_success();
+    attach_volume(&cluster, "work@one --socket s").await.process.kill();
+    cluster.run_cli("snapshot delete work@one").await.expect_success();
+    cluster.run_cli("attach work@one --socket s").await.expect_failure("does not exist");
+    assert_eq!(list_hold_ids(&cluster).await, [""; 0]);
+}
+
+#[tokio::test]
+async fn snapshot_that_is_deleted_during_a_reload_is_served() {
+    let cluster = start_cluster(1, "").await;
+    cluster.run_cli("snapshot create work@one").await.expect_success();
+    let attachment = attach_volume(&cluster, "work@one --socket s").await;
+    let client = attachment.connect_client().await;
+    cluster.set_store_faults(json!({ "key_substring": "/holds/", "is_unavailable": true })).await;
+    let delete_snapshot = async {
+        let hold_directory = cluster.get_directory().join("records/holds");
+        wait_until("the new program registers its hold", async || {
+            hold_directory.read_dir().unwrap().count() == 2
+        })
+        .await;
+        cluster.run_cli("snapshot delete work@one").await.expect_success();
+        cluster.set_store_faults(json!({})).await;
+    };
+    let (reload, ()) = tokio::join!(cluster.run_cli("reload work@one"), delete_snapshot);
+    reload.expect_success();
+    expect_chunk(&client, 0, 0).await;
 }
 
 #[tokio::test]

@@ -2,9 +2,12 @@
 
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::Schedule;
+use snapdisk_format::snapshot_hold::SnapshotHold;
+use snapdisk_protocol::gateway::Call;
 use snapdisk_server::ServerConfig;
 use snapdisk_store::{PutCondition, StoreBackend};
 
+use super::snapshot_leases::send_gateway_call;
 use super::*;
 use crate::damaged_restore::create_snapshot;
 use crate::harness::run_long_scenario;
@@ -212,6 +215,27 @@ fn connected_gateway_restores_its_lost_hold() {
             cluster.run_gc().await;
             restart_server(cluster).await;
             sandbox.verify_content().await;
+        },
+    );
+}
+
+#[test]
+fn deleted_snapshot_outlasts_the_detach_of_a_clone_of_its_gateway() {
+    run_long_scenario(
+        |_| {},
+        async |cluster| {
+            let sandbox = start_sandbox(cluster).await;
+            delete_snapshot(cluster).await;
+            let objects = cluster.objects.list_objects("volumes/");
+            let hold = objects.iter().find_map(|object| SnapshotHold::parse_key(&object.key));
+            // A clone of the gateway's memory sends this call when it detaches.
+            send_gateway_call::<()>(cluster, Call::ReleaseHold(hold.unwrap())).await.unwrap();
+            for seconds in [0.0, EXPIRY_SECONDS] {
+                cluster.sleep(seconds).await;
+                cluster.run_gc().await;
+                restart_server(cluster).await;
+                sandbox.verify_content().await;
+            }
         },
     );
 }

@@ -12,10 +12,17 @@ use crate::harness::run_long_scenario;
 
 /// Opens a link on server 0, as a gateway of format version 3 does.
 pub async fn open_link(cluster: &Cluster, export: Export) -> Result<ClientHandshake, Refusal> {
+    send_gateway_call::<Progress>(cluster, Call::Open(export)).await
+}
+
+pub(super) async fn send_gateway_call<T: serde::de::DeserializeOwned>(
+    cluster: &Cluster,
+    call: Call,
+) -> Result<ClientHandshake, Refusal> {
     let network = cluster.network.get_host_network(GATEWAY_HOST);
     let mut handshake = dial_server(&*network, &cluster.nodes[0].name).await.unwrap();
-    let result: Result<Progress, Refusal> =
-        call_service(&mut handshake, Service::Gateway, &Call::Open(export)).await.unwrap();
+    let result: Result<T, Refusal> =
+        call_service(&mut handshake, Service::Gateway, &call).await.unwrap();
     result.map(|_| handshake)
 }
 
