@@ -101,6 +101,8 @@ pub struct Node {
     pub replica_file: Arc<SimulatedDurableFile>,
     process: Mutex<Option<Process>>,
     server: Mutex<Option<Server>>,
+    /// True from the start of a process until its `server` is present, or the process crashes.
+    is_starting: Mutex<bool>,
     lease_duration: Mutex<Duration>,
 }
 
@@ -122,6 +124,12 @@ pub struct CallOutcome<T> {
 impl Node {
     pub fn get_process(&self) -> Process {
         self.process.lock().clone().expect("the cluster starts every node")
+    }
+
+    /// Reports whether this host runs a later process than the one that owned `log`.
+    pub fn has_restarted_since(&self, log: LogId) -> bool {
+        let current_log = self.server.lock().as_ref().map(|it| it.get_statistics().engine.log);
+        current_log.map_or(*self.is_starting.lock(), |current_log| current_log != log)
     }
 
     /// Ignores a lease that may have begun before a stop of the clock, since no taker can await it.
@@ -170,6 +178,7 @@ impl Cluster {
                 replica_file: SimulatedDurableFile::new(simulation, config.replica_disk_bytes),
                 process: Mutex::default(),
                 server: Mutex::default(),
+                is_starting: Mutex::default(),
                 lease_duration: Mutex::default(),
             })
         };
@@ -253,6 +262,7 @@ impl Cluster {
             disk: self.config.has_disks.then(|| node.disk.clone() as _),
         };
         *node.process.lock() = Some(process.clone());
+        *node.is_starting.lock() = true;
         *node.lease_duration.lock() = config.engine.lease_duration;
         let node = node.clone();
         process.run_task(async move {
@@ -260,6 +270,7 @@ impl Cluster {
             let server =
                 server.unwrap_or_else(|error| panic!("{} cannot start: {error}", node.name));
             *node.server.lock() = Some(server);
+            *node.is_starting.lock() = false;
         })
     }
 
@@ -267,6 +278,7 @@ impl Cluster {
         self.crash_process(&node.name, &node.get_process(), kind);
         let server = node.server.lock().take();
         drop(server);
+        *node.is_starting.lock() = false;
         if kind == CrashKind::PowerLoss {
             node.replica_file.lose_power();
         }

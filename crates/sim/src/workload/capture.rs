@@ -163,17 +163,11 @@ impl Workload {
 
     /// Reports whether the volume is unattached, and its owner's host runs a later incarnation.
     fn is_owner_restarted(&self, volume: &VolumeModel) -> bool {
-        let mut is_restarted = false;
-        if let Some(Manifest { owner: Some(owner), attachment: None, .. }) =
-            self.cluster.store.find_manifest(&volume.name)
-            && let Some(node) = self.cluster.find_owner(&volume.name)
-        {
-            node.start_call(|server| {
-                is_restarted = server.get_statistics().engine.log != owner.log;
-                async {}
-            });
-        }
-        is_restarted
+        (self.cluster.store.find_manifest(&volume.name))
+            .filter(|manifest| manifest.attachment.is_none())
+            .and_then(|manifest| manifest.owner)
+            .zip(self.cluster.find_owner(&volume.name))
+            .is_some_and(|(owner, node)| node.has_restarted_since(owner.log))
     }
 }
 

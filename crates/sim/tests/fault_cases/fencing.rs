@@ -161,3 +161,20 @@ fn old_token_is_refused_after_a_crash_with_unflushed_writes() {
         assert!(matches!(result, Err(HandshakeError::Refused { .. })));
     });
 }
+
+/// The workload's model uses this status to decide whether a snapshot may lack unflushed writes.
+#[test]
+fn owner_counts_as_restarted_while_its_next_server_starts() {
+    run_scenario(&ClusterConfig::default(), async |fixture| {
+        let owner = fixture.get_node(0);
+        let _client = fixture.connect_write_back(owner).await;
+        let log = fixture.get_manifest().owner.unwrap().log;
+        assert!(!owner.has_restarted_since(log));
+        fixture.cluster.crash_server(owner, CrashKind::PowerLoss);
+        assert!(!owner.has_restarted_since(log));
+        let start = fixture.cluster.start_server(owner);
+        assert!(owner.has_restarted_since(log));
+        start.await.unwrap();
+        assert!(owner.has_restarted_since(log));
+    });
+}
