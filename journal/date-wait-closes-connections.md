@@ -18,7 +18,7 @@ That one is not diagnosed. A pause of the server by the host would explain it, w
 
 ## Dozens of connections
 
-Superseded by [Four tests passed only with their seeds](seed-dependent-tests.md).
+Superseded by [Tests that passed only with their seeds](seed-dependent-tests.md).
 
 An independent test of this fix, by a model, still had a connection closed in 4 of 11 runs with 16 to 48 writers, and in none of 4 without the wait.
 The probable cause is that a wait can start just before the deadline, and a stall of 1 s makes the connection's next write count as old.

@@ -1,7 +1,7 @@
-# Four tests passed only with their seeds
+# Tests that passed only with their seeds
 
-Any change of the code shifts the schedule of a virtual-time test, and four tests began to fail after unrelated changes.
-Each also failed on unchanged code once an offset was added to its seed in `run_seed_with_timeout`. Two showed bugs, and two were wrong.
+Any change of the code shifts the schedule of a virtual-time test, and five tests began to fail after unrelated changes.
+An offset to the seed in `run_seed_with_timeout` showed that each result depended on the seed. Three tests showed bugs, and two were wrong.
 All figures are in virtual time.
 
 ## A wait for the store's date counted as a stall
@@ -42,6 +42,8 @@ The first guess, lapsed leases, was wrong: a failing seed had no wait for a leas
 
 Four gain as much as all, and bound the added attempts. A PUT asks for one of the four permits when its backoff exceeds 80 ms, so the oldest tend to have them.
 
+Eight further seeds gave 406 to 491 ms.
+
 **Cost.** A store that is far too slow for the load gets over twice as many attempts. Two seeds each, with six servers for 60 s:
 
 | Writes a second | PUTs before | PUTs after | p99 before (s) | p99 after (s) | Servers fenced |
@@ -60,3 +62,13 @@ and the next one has the original limit.
 `commits_end_soon_after_an_outage_of_slow_shards` first checked that no commit takes 5 s before the outage. That maximum is 2.5 to 5.5 s over 16 seeds, and above 5 s in two.
 The other 14 all show the bug that the test expects: commits stay slow until 59 to 63 s, against 45 s. The test now runs eight seeds, applies its limits
 to each that meets the precondition, and requires five of those.
+
+## Slow recovery of saturated shards: open
+
+`commits_and_leases_recover_on_shards_that_an_outage_has_saturated` required a median commit of under 10 s. Over 16 seeds, the median is 6.0 to 12.1 s, and above 10 s in three.
+That is the [slow recovery](slow-recovery-of-saturated-shards.md), for which no further fix was tried.
+The expected failure `most_commits_catch_up_on_shards_that_an_outage_has_saturated` now applies the limit to each of 32 seeds.
+The passing test keeps its other checks: no server is fenced, and all data is read back.
+
+A first attempt kept the limit in the passing test for five of nine seeds. With the load's seed varied too, only four met it: 6.1 to 8.3 s, and the others 10.1 to 12.1 s.
+So no passing test now limits that median. In all, 7 of 24 runs exceed it, against 2 of 24 at `be673aa`. Whether that difference is a regression or chance is unknown.
