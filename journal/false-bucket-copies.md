@@ -1,5 +1,7 @@
 # A healthy bucket was taken for a copy
 
+Superseded by [One cluster generation instead of rewritten tokens](cluster-generation.md).
+
 **Found by** an independent test of the [detection of copies](clients-continued-on-bucket-copy.md), by a model.
 
 **Symptom.** A start with no other running server replaced all tokens, and a gateway that had used only this bucket got EIO.

@@ -1,5 +1,7 @@
 # An incomplete restore kept the original's tokens
 
+Superseded by [One cluster generation instead of rewritten tokens](cluster-generation.md).
+
 **Found by** an independent test of backups, by a model.
 
 **How it showed.** A restored backup lacked one object, and a client of the original then read older content with its token.

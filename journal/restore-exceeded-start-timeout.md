@@ -1,5 +1,7 @@
 # The first start on a large restored bucket never ended
 
+Superseded by [One cluster generation instead of rewritten tokens](cluster-generation.md).
+
 **Found by** an independent test of the operator's tools, by a model.
 
 **Symptom.** With 40,000 volumes and the emulator's `amazon-s3` profile, the start took 97 s. systemd ends one after 90 s, and the next repeats the work.

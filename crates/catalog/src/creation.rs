@@ -230,6 +230,7 @@ impl Creator {
             commit_id: self.runtime.random_u64(),
             created_at_unix_seconds: self.runtime.get_unix_time().as_secs(),
             token: ExportToken(self.runtime.random_u64()),
+            generation: self.store.get_generation(),
             request_ids: free_name.request_ids.clone(),
             refused_request_ids: free_name.refused_request_ids.clone(),
             predecessor: free_name.predecessor,

@@ -36,21 +36,13 @@ pub enum JoinError {
     )]
     UnknownRevocations { confirmation: String },
     #[error(
-        "cannot join the cluster: the bucket has format version {version}, but this server has \
-         used it with a later one, so it is a restored or cloned copy; if an earlier release has \
-         served this copy, and its clients must keep their tokens, delete buckets.json in the \
-         cache directory; otherwise name the credentials that were revoked since the backup in \
+        "cannot join the cluster: the bucket may be a copy, because {cause}; if it is still the \
+         original, whose objects were only rewritten in place or damaged, keep its clients with \
+         --store-confirmation {original_confirmation}; if it is a restored or cloned copy, which \
+         gets new tokens, name the credentials that were revoked since the backup in \
          --revoked-credentials, and pass --store-confirmation {confirmation}"
     )]
-    EarlierFormat { version: u16, confirmation: String },
-    #[error(
-        "cannot join the cluster: the bucket's modification times have changed, and its last \
-         servers have crashed; if its objects were only rewritten in place, as by a \
-         re-encryption, keep its clients with --store-confirmation {rewrite_confirmation}; if it \
-         is a restored or cloned copy, name the credentials that were revoked since the backup in \
-         --revoked-credentials, and pass --store-confirmation {confirmation}"
-    )]
-    PossibleRewrite { rewrite_confirmation: String, confirmation: String },
+    PossibleCopy { cause: &'static str, original_confirmation: String, confirmation: String },
 }
 
 impl JoinError {

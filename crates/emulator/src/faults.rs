@@ -150,6 +150,20 @@ impl StoreBackend for FaultyStore {
         Ok(page)
     }
 
+    fn has_modification_times(&self) -> bool {
+        self.backend.has_modification_times()
+    }
+
+    async fn get_modification_time(&self, key: &str) -> Result<i64, RequestError> {
+        let request =
+            Request { operation: Operation::Get, key, is_conditional: false, upload: None };
+        let response = self.injector.send_request(request, || {
+            let (backend, key) = (self.backend.clone(), key.to_owned());
+            async move { backend.get_modification_time(&key).await }
+        });
+        response.await
+    }
+
     async fn copy_object(&self, source: &str, target: &str) -> Result<(), RequestError> {
         let request =
             Request { operation: Operation::Put, key: target, is_conditional: false, upload: None };

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::LogId;
 use crate::envelope::Record;
 use crate::manifest::Schedule;
+use crate::{Generation, LogId};
 
 pub const CLUSTER_RECORD_KEY: &str = "cluster/record";
 /// Holds a recent [`ClusterRecord`], whose settings replace those of a lost one.
@@ -96,7 +96,7 @@ pub struct CopyRecord {
     /// A client of the original may reconnect to any export name that has had no reset in this copy.
     #[serde(default)]
     pub has_unknown_clients: bool,
-    /// A server has found that the bucket is a copy, and has not yet replaced all tokens.
+    /// A server of format version 3 has found that the bucket is a copy, and has not replaced all tokens.
     #[serde(default)]
     pub has_original_tokens: bool,
 }
@@ -113,12 +113,17 @@ pub struct CopyPosition {
     /// The same in all copies of a bucket, also in those without a [`CopyRecord`]. 0 if unknown.
     #[serde(default)]
     pub store_id: u64,
+    /// Equals `copy_id` in a copy that format version 4 or later has detected.
+    #[serde(default)]
+    pub generation: Generation,
 }
 
 impl Record for CopyRecord {
     const MAGIC: [u8; 4] = *b"SDCP";
 }
 
+pub const COPY_MARKER_PREFIX: &str = "cluster/copy-markers/";
+
 pub fn get_copy_marker_key(id: u64) -> String {
-    format!("cluster/copy-markers/{id:016x}")
+    format!("{COPY_MARKER_PREFIX}{id:016x}")
 }

@@ -42,6 +42,9 @@ pub trait Record: Serialize + DeserializeOwned {
         None
     }
 
+    /// Converts a decoded record to the reader's cluster generation.
+    fn adopt_generation(&mut self, _generation: crate::Generation) {}
+
     /// Encodes a record that every release reads.
     fn encode(&self, key: &str) -> Bytes {
         self.encode_with_version(key, BASE_FORMAT_VERSION)

@@ -8,6 +8,8 @@
 pub enum Feature {
     /// Every collector keeps a snapshot that has a hold, so its gateway needs no lease.
     SnapshotHolds,
+    /// A [`crate::Generation`] other than zero.
+    ClusterGeneration,
     /// `volume set` changes a volume's sector size, and a gateway cannot.
     FixedSectorSize,
     /// [`crate::manifest::InheritedSettings::is_single_writer`].
@@ -19,6 +21,7 @@ impl Feature {
     pub fn get_format_version(self) -> u16 {
         match self {
             Self::SnapshotHolds => 4,
+            Self::ClusterGeneration => 4,
             Self::FixedSectorSize => 4,
             Self::SingleWriter => 4,
         }

@@ -53,6 +53,10 @@ define_number!(
     LogId, "{:016x}", HEXADECIMAL
 );
 define_number!(
+    /// Zero in a new bucket. Each restored or cloned copy gets a random one, on which all tokens depend.
+    Generation, "{:016x}", HEXADECIMAL
+);
+define_number!(
     /// Random. Changes whenever acknowledged writes may have been lost or replaced.
     ExportToken, "{:016x}", HEXADECIMAL
 );

@@ -18,8 +18,8 @@ pub mod working_set;
 
 pub use feature::Feature;
 pub use ids::{
-    AttachmentId, BLOCK_SIZE, BlockIndex, EntryNumber, Epoch, ExportToken, Location, LogId,
-    ObjectId, RecordNumber, ReplicaId, SegmentId, SegmentPosition, SnapshotId, VolumeId,
+    AttachmentId, BLOCK_SIZE, BlockIndex, EntryNumber, Epoch, ExportToken, Generation, Location,
+    LogId, ObjectId, RecordNumber, ReplicaId, SegmentId, SegmentPosition, SnapshotId, VolumeId,
     WriteSequence,
 };
 pub use log::replication;

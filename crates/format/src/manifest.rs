@@ -1,6 +1,7 @@
 //! The volume manifest: the one authority on a volume's content, owner and snapshots.
 
 mod attachment;
+mod generation;
 mod invariants;
 mod owner;
 mod request_result;
@@ -24,7 +25,9 @@ use crate::catalog::parse_volume_id;
 use crate::envelope::{Record, VersionRecord};
 use crate::keys::{get_manifest_key, get_version_record_key};
 use crate::root::Root;
-use crate::{Epoch, ExportToken, SegmentId, SegmentPosition, SnapshotId, VolumeId, WriteSequence};
+use crate::{
+    Epoch, ExportToken, Generation, SegmentId, SegmentPosition, SnapshotId, VolumeId, WriteSequence,
+};
 
 /// Replaced only by compare-and-swap, and never deleted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +51,9 @@ pub struct Manifest {
     #[serde(default)]
     pub epoch_durability: Durability,
     pub token: ExportToken,
+    /// The cluster generation in which the tokens and the attachment's identifier are valid.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub generation: Generation,
     #[serde(default)]
     pub last_write_loss: WriteLoss,
     /// Every write that the owner has acknowledged is durable, and the owner clears this field before
@@ -117,6 +123,10 @@ impl Record for Manifest {
         parse_volume_id(key).filter(|&id| key == get_manifest_key(id)).map(get_version_record_key)
     }
 
+    fn adopt_generation(&mut self, generation: Generation) {
+        self.derive_tokens(generation);
+    }
+
     fn get_tracked_version(&self) -> Option<VersionRecord> {
         // The replacement of a damaged manifest counts its versions from zero again, and GC deletes
         // the version record of a tombstone.
@@ -142,6 +152,7 @@ impl Manifest {
             settings: InheritedSettings::default(),
             epoch_durability: Durability::default(),
             token: ExportToken::default(),
+            generation: Generation::default(),
             last_write_loss: WriteLoss::default(),
             is_write_cache_disabled: false,
             root: Root::default(),

@@ -185,14 +185,15 @@ pub async fn read_spill(
     Ok(read_required_record::<Spill>(store, &key).await?.value.layouts)
 }
 
-fn convert_object<T>(
+fn convert_object<T: Record>(
     store: &Store,
     key: &str,
     object: Object,
     value: Result<T, DecodeError>,
 ) -> Result<Versioned<T>, ObjectError> {
-    let value = value.map_err(|cause| ObjectError::from_decode_error(key.to_owned(), cause))?;
+    let mut value = value.map_err(|cause| ObjectError::from_decode_error(key.to_owned(), cause))?;
     // The frame proves that its version is active, so no record is replaced with an older version.
     store.raise_format_version(get_frame_version(&object.bytes));
+    value.adopt_generation(store.get_generation());
     Ok(Versioned { value, etag: object.etag })
 }

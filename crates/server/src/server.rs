@@ -29,6 +29,7 @@ use crate::usage::UsageSampler;
 use crate::{ServerConfig, StartError};
 
 /// The dependencies that a server takes from its host, or from the simulator.
+#[derive(Clone)]
 pub struct Environment {
     pub runtime: Runtime,
     pub backend: Arc<dyn StoreBackend>,

@@ -17,6 +17,7 @@ use snapdisk_sim_runtime::{
     SimulatedNetwork, Simulation,
 };
 
+use crate::copy_knowledge::CopyKnowledge;
 use crate::disruptions::Disruptions;
 use crate::server_settings::vary_settings;
 use crate::store::{DamagingStore, MonitoredStore, TriggeringStore, WrongBodyStore};
@@ -68,6 +69,7 @@ impl Default for ClusterConfig {
 }
 
 pub struct Cluster {
+    pub copy_knowledge: Mutex<CopyKnowledge>,
     pub simulation: Simulation,
     /// The runtime of the clients and the fault injector, which never fail.
     pub runtime: Runtime,
@@ -190,6 +192,7 @@ impl Cluster {
             client_partitions: Disruptions::default(),
             hosts: Mutex::new([CLIENT_HOST.to_owned()].into()),
             crashed_replicas: Mutex::default(),
+            copy_knowledge: Mutex::default(),
             damaged_replica_disks: Mutex::default(),
             runtime,
             store,
@@ -264,9 +267,9 @@ impl Cluster {
         *node.process.lock() = Some(process.clone());
         *node.is_starting.lock() = true;
         *node.lease_duration.lock() = config.engine.lease_duration;
-        let node = node.clone();
+        let (node, copy_knowledge) = (node.clone(), self.copy_knowledge.lock().clone());
         process.run_task(async move {
-            let server = Server::start(config, environment).await;
+            let server = copy_knowledge.start_server(config, environment).await;
             let server =
                 server.unwrap_or_else(|error| panic!("{} cannot start: {error}", node.name));
             *node.server.lock() = Some(server);

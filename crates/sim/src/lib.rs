@@ -11,6 +11,7 @@
 
 pub mod cluster;
 pub mod config;
+mod copy_knowledge;
 mod disruptions;
 pub mod faults;
 pub mod runner;

@@ -23,7 +23,7 @@ use futures::future::{Either, ready, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use snapdisk_format::{FORMAT_VERSION, Feature};
+use snapdisk_format::{FORMAT_VERSION, Feature, Generation};
 use snapdisk_runtime::{Backoff, Instant, Runtime};
 use tokio::sync::Semaphore;
 
@@ -113,6 +113,7 @@ struct Shared {
     date_observer: Option<Arc<dyn DateObserver>>,
     entry_latency: Mutex<EntryLatency>,
     format_version: AtomicU16,
+    generation: Mutex<Generation>,
     damage_evidence: EvidenceCache,
 }
 
@@ -178,6 +179,7 @@ impl Store {
             health: Health::new(shard_count),
             date_observer,
             format_version,
+            generation: Mutex::default(),
             damage_evidence: EvidenceCache::default(),
         };
         Self(Arc::new(shared), None, None)
@@ -207,9 +209,13 @@ impl Store {
         self.0.format_version.load(Ordering::Acquire)
     }
 
-    /// Returns whether all servers support format `version`, so that its features may be used.
-    pub fn is_format_active(&self, version: u16) -> bool {
-        self.get_format_version() >= version
+    /// Returns the cluster generation to which reads convert the records.
+    pub fn get_generation(&self) -> Generation {
+        *self.0.generation.lock()
+    }
+
+    pub fn set_generation(&self, generation: Generation) {
+        *self.0.generation.lock() = generation;
     }
 
     /// Returns whether all servers support `feature`, so that this server may use it.

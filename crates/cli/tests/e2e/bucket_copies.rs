@@ -1,6 +1,6 @@
 //! No client continues on a copy of its bucket.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use serde_json::json;
@@ -9,18 +9,13 @@ use snapdisk_format::envelope::Record;
 use snapdisk_store::Object;
 
 use crate::harness::{
-    Cluster, ClusterOptions, Process, ServerProcess, get_repository, run_command, run_qemu_io,
-    wait_until,
+    Cluster, ClusterOptions, Process, ServerProcess, run_command, run_qemu_io, wait_until,
 };
 use crate::store::connect_to_store;
 
 pub(crate) const CURRENT_BINARY: &str = env!("CARGO_BIN_EXE_snapdisk");
-const PREVIOUS_RELEASE: &str = "snapdisk-format-2";
+const PREVIOUS_RELEASE: &str = "snapdisk-format-3";
 const MARKER_PREFIX: &str = "cluster/copy-markers/";
-
-fn get_previous_binary() -> PathBuf {
-    get_repository().join("target/test-tools/bin").join(PREVIOUS_RELEASE)
-}
 
 pub(crate) async fn read_objects(cluster: &Cluster, prefix: &str) -> Vec<(String, Object)> {
     let (store, mut objects) = (connect_to_store(cluster), Vec::new());
@@ -184,26 +179,28 @@ async fn check_incomplete_restore(key_substring: &str) {
     stop_servers(&mut cluster).await;
     cluster.servers[0].wipe();
     restore_bucket(&cluster, backup).await;
-    cluster.servers[0].restart().await;
+    if key_substring == MARKER_PREFIX {
+        confirm_restore(&mut cluster.servers[0], &[]).await;
+    } else {
+        cluster.servers[0].restart().await;
+    }
     write_objects(&cluster, omitted).await;
-    let output = run_qemu_io(&uri, &["read -P 0 0 4k"]).await;
-    assert!(!output.status.success(), "the token was accepted for content without its saved write");
+    run_qemu_io(&uri, &["read 0 4k"]).await.expect_failure("token");
+    let uri = cluster.create_client().get_volume("work").await.unwrap().uri;
+    run_qemu_io(&uri, &["read -P 0 0 4k"]).await.expect_success();
 }
 
 #[tokio::test]
-#[should_panic(expected = "the token was accepted for content without its saved write")]
 async fn token_is_refused_after_an_incomplete_restore_without_a_manifest() {
     check_incomplete_restore("/manifest").await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "the token was accepted for content without its saved write")]
 async fn token_is_refused_after_an_incomplete_restore_without_an_index_entry() {
     check_incomplete_restore("index/").await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "the token was accepted for content without its saved write")]
 async fn token_is_refused_after_an_incomplete_restore_without_the_marker() {
     check_incomplete_restore(MARKER_PREFIX).await;
 }
@@ -290,101 +287,102 @@ async fn token_is_refused_after_a_restore_of_an_image_of_the_running_store() {
 }
 
 #[tokio::test]
-async fn server_without_a_cache_directory_continues_the_replacement_of_tokens() {
-    for is_first_server_killed in [false, true] {
-        let mut cluster = start_cluster().await;
-        cluster.add_server().await;
-        let uri = restore_disk_image(&mut cluster).await;
-        cluster.servers[1].wipe();
-        let faults = json!({ "is_unavailable": true, "key_substring": "/manifest" });
-        cluster.set_store_faults(faults).await;
-        for server in &mut cluster.servers {
-            server.process.respawn();
-            let is_detected = async || server.process.read_stderr().contains("cloned copy");
-            wait_until("the server has detected the copy", is_detected).await;
-        }
-        if is_first_server_killed {
-            cluster.servers[0].process.kill();
-        }
-        cluster.set_store_faults(json!({})).await;
-        for server in &mut cluster.servers[usize::from(is_first_server_killed)..] {
-            server.wait_until_ready().await;
-            let uri = server.get_uri(uri.rsplit_once('/').unwrap().1);
-            run_qemu_io(&uri, &["read 0 4k"]).await.expect_failure("token");
-        }
-    }
-}
-
-#[tokio::test]
-async fn upgrade_of_the_emulator_keeps_the_tokens() {
-    let options = ClusterOptions { server_count: 0, is_store_on_disk: true, ..Default::default() };
-    let mut cluster = Cluster::start_with_options(options).await;
-    cluster.store.respawn_as(&get_previous_binary(), &[]);
-    cluster.restart_store().await;
+async fn new_generation_needs_no_manifest_and_applies_to_all_servers() {
+    let mut cluster = start_cluster().await;
     cluster.add_server().await;
-    let uri = cluster.create_volume("work", 1 << 20).await.uri;
-    stop_servers(&mut cluster).await;
-    cluster.store.respawn_as(Path::new(CURRENT_BINARY), &[]);
-    restart_cluster(&mut cluster, false).await;
-    run_qemu_io(&uri, &["read 0 4k"]).await.expect_success();
+    let uri = restore_disk_image(&mut cluster).await;
+    cluster.servers[1].wipe();
+    cluster.set_store_faults(json!({ "is_unavailable": true, "key_substring": "/manifest" })).await;
+    cluster.servers[0].restart().await;
+    cluster.servers[0].process.kill();
+    cluster.servers[1].restart().await;
+    cluster.set_store_faults(json!({})).await;
+    let uri = cluster.servers[1].get_uri(uri.rsplit_once('/').unwrap().1);
+    run_qemu_io(&uri, &["read 0 4k"]).await.expect_failure("token");
 }
 
 #[tokio::test]
 async fn upgrade_after_a_restore_by_the_previous_release_keeps_the_tokens() {
     let mut cluster = Cluster::start(0).await;
-    cluster.add_server_of_release(Some("snapdisk-format-3")).await;
-    assert!(cluster.add_server().await.process.terminate().await.success());
+    cluster.add_server_of_release(Some(PREVIOUS_RELEASE)).await;
+    let original_uri = cluster.create_volume("work", 1 << 20).await.uri;
     stop_servers(&mut cluster).await;
     restore_bucket(&cluster, read_objects(&cluster, "").await).await;
     cluster.servers[0].restart().await;
-    let uri = cluster.create_volume("work", 1 << 20).await.uri;
+    let uri = cluster.create_client().get_volume("work").await.unwrap().uri;
     stop_servers(&mut cluster).await;
     cluster.servers[0].process.respawn_as(Path::new(CURRENT_BINARY), &[]);
     cluster.servers[0].wait_until_ready().await;
     run_qemu_io(&uri, &["read 0 4k"]).await.expect_success();
+    run_qemu_io(&original_uri, &["read 0 4k"]).await.expect_failure("token");
+}
 
-    let store = connect_to_store(&cluster);
-    let has_record = async || store.get(COPY_RECORD_KEY).await.unwrap().is_some();
-    wait_until("the activation has created a marker", has_record).await;
+#[tokio::test]
+async fn restore_of_the_previous_releases_backup_refuses_its_clients_and_servers() {
+    let mut cluster = Cluster::start(0).await;
+    cluster.add_server_of_release(Some(PREVIOUS_RELEASE)).await;
+    cluster.add_server_of_release(Some(PREVIOUS_RELEASE)).await;
+    let export_name = cluster.create_volume("work", 1 << 20).await.export_name;
     stop_servers(&mut cluster).await;
     restore_bucket(&cluster, read_objects(&cluster, "").await).await;
+    cluster.servers[0].process.respawn_as(Path::new(CURRENT_BINARY), &[]);
+    cluster.servers[0].wait_until_ready().await;
+    let previous = &mut cluster.servers[1].process;
+    previous.respawn();
+    wait_until("the previous release is refused", async || !previous.is_running()).await;
+    assert!(previous.read_stderr().contains("store/layout"), "{}", previous.read_stderr());
+    for (name, error) in [(&*export_name, "token"), ("work", "reset-export")] {
+        run_qemu_io(&cluster.servers[0].get_uri(name), &["read 0 4k"]).await.expect_failure(error);
+    }
+}
+
+/// A backup from before format version 3 has neither the record nor a marker.
+#[tokio::test]
+async fn operator_decides_on_a_bucket_without_its_copy_record() {
+    let mut cluster = start_cluster().await;
+    cluster.create_volume("work", 1 << 20).await;
+    restart_cluster(&mut cluster, true).await;
+    let uri = cluster.create_client().get_volume("work").await.unwrap().uri;
+    let delete_copy_objects = async |cluster: &mut Cluster| {
+        stop_servers(cluster).await;
+        let keys = read_objects(cluster, "cluster/").await.into_iter().map(|(key, _)| key);
+        let keys = Vec::from_iter(keys.filter(|key| key.starts_with(COPY_RECORD_KEY)));
+        connect_to_store(cluster).delete(&keys).await.unwrap();
+    };
+    cluster.add_server().await;
+    delete_copy_objects(&mut cluster).await;
+    confirm_start(&mut cluster.servers[1], "clients with --store-confirmation ", &[]).await;
     cluster.servers[0].restart().await;
+    run_qemu_io(&uri, &["read 0 4k"]).await.expect_success();
+    delete_copy_objects(&mut cluster).await;
+    confirm_restore(&mut cluster.servers[0], &[]).await;
     run_qemu_io(&uri, &["read 0 4k"]).await.expect_failure("token");
 }
 
 #[tokio::test]
-async fn clients_are_refused_after_a_restore_of_an_earlier_releases_backup() {
-    for (release, is_killed) in
-        [("snapdisk-0.1.0", false), (PREVIOUS_RELEASE, false), (PREVIOUS_RELEASE, true)]
-    {
-        let mut cluster = Cluster::start(0).await;
-        cluster.add_server_of_release(Some(release)).await;
-        let uri = cluster.create_volume("work", 1 << 20).await.uri;
-        let bare_uri = cluster.servers[0].get_uri("work");
-        stop_servers(&mut cluster).await;
-        let backup = read_objects(&cluster, "").await;
-        cluster.servers[0].process.respawn_as(Path::new(CURRENT_BINARY), &[]);
-        cluster.servers[0].wait_until_ready().await;
-        let store = connect_to_store(&cluster);
-        let has_record = async || store.get(COPY_RECORD_KEY).await.unwrap().is_some();
-        wait_until("the activation has created a marker", has_record).await;
-        run_qemu_io(&uri, &["write -P 1 0 4k"]).await.expect_success();
-        if is_killed {
-            let path = cluster.servers[0].cache_directory.join("buckets.json");
-            wait_until("the server has saved its position", async || path.exists()).await;
-            cluster.servers[0].process.kill();
-        }
-        stop_servers(&mut cluster).await;
-        restore_bucket(&cluster, backup).await;
-        confirm_restore(&mut cluster.servers[0], &[]).await;
-        run_qemu_io(&uri, &["read 0 4k"]).await.expect_failure("token");
-        run_qemu_io(&bare_uri, &["read 0 4k"]).await.expect_failure("reset-export");
-        cluster.run_cli("volume reset-export --after-restore").await.expect_success();
-        let uri = cluster.create_client().get_volume("work").await.unwrap().uri;
-        stop_servers(&mut cluster).await;
-        cluster.servers[0].restart().await;
-        run_qemu_io(&uri, &["read -P 0 0 4k"]).await.expect_success();
-    }
+async fn gateway_is_refused_after_an_incomplete_restore_without_the_logs() {
+    let mut cluster = start_cluster().await;
+    cluster.create_volume("work", 1 << 20).await;
+    let command = cluster.create_command(&["attach", "work", "--socket", "work.sock"]);
+    let mut gateway = Process::spawn("gateway", command);
+    gateway.wait_for_line("work.sock").await;
+    stop_servers(&mut cluster).await;
+    let objects = read_objects(&cluster, "").await.into_iter();
+    let (omitted, backup) = objects.partition(|(key, _)| key.starts_with("logs/"));
+    let count_links = |cluster: &Cluster| {
+        cluster.servers[0].process.read_stderr().matches("a gateway connected").count()
+    };
+    let link_count = count_links(&cluster);
+    restore_bucket(&cluster, backup).await;
+    cluster.servers[0].restart().await;
+    write_objects(&cluster, omitted).await;
+    wait_until("the gateway has failed", async || {
+        assert_eq!(count_links(&cluster), link_count, "the copy accepted the gateway");
+        !gateway.is_running()
+    })
+    .await;
+    let command = cluster.create_command(&["attach", "work", "--force", "--socket", "work.sock"]);
+    Process::spawn("next-gateway", command).wait_for_line("work.sock").await;
 }
 
 #[tokio::test]
@@ -440,12 +438,10 @@ async fn confirmed_copy_after_a_crash_refuses_the_tokens() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a rewrite of the marker was taken for a copy")]
 async fn rewrite_of_the_marker_before_the_loss_of_a_cache_directory_is_no_copy() {
     let mut cluster = start_cluster().await;
-    crash_after_marker_rewrite(&mut cluster).await;
+    let uri = crash_after_marker_rewrite(&mut cluster).await;
     cluster.servers[0].wipe();
-    cluster.servers[0].restart().await;
-    let log = cluster.servers[0].process.read_stderr();
-    assert!(!log.contains("replacing all"), "a rewrite of the marker was taken for a copy");
+    confirm_start(&mut cluster.servers[0], "clients with --store-confirmation ", &[]).await;
+    run_qemu_io(&uri, &["write -P 1 0 4k"]).await.expect_success();
 }

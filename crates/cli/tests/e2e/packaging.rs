@@ -17,12 +17,12 @@ async fn receive_notification(socket: &UnixDatagram) -> String {
 }
 
 #[tokio::test]
-async fn server_extends_its_start_timeout_while_it_replaces_the_tokens() {
+async fn server_extends_its_start_timeout_while_it_joins_the_cluster() {
     let mut cluster = Cluster::start(1).await;
     cluster.create_volume("work", 1 << 20).await;
     stop_servers(&mut cluster).await;
     restore_bucket(&cluster, read_objects(&cluster, "").await).await;
-    let faults = serde_json::json!({"is_unavailable": true, "key_substring": "/manifest"});
+    let faults = serde_json::json!({"is_unavailable": true, "key_substring": "cluster/copy"});
     cluster.set_store_faults(faults).await;
     let (path, ports) = (cluster.get_directory().join("notify"), PortRange::reserve());
     let notifications = UnixDatagram::bind(&path).unwrap();

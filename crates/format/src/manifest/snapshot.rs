@@ -108,6 +108,7 @@ impl Manifest {
             settings,
             epoch_durability: _,
             token: _,
+            generation: _,
             last_write_loss: _,
             is_write_cache_disabled: _,
             root: _,

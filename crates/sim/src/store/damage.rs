@@ -115,6 +115,14 @@ impl StoreBackend for DamagingStore {
         }
     }
 
+    fn has_modification_times(&self) -> bool {
+        self.inner.has_modification_times()
+    }
+
+    async fn get_modification_time(&self, key: &str) -> Result<i64, RequestError> {
+        self.inner.get_modification_time(key).await
+    }
+
     async fn list(
         &self,
         prefix: &str,

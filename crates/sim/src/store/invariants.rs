@@ -32,6 +32,8 @@ pub struct StoreState {
     log_ends: BTreeMap<LogId, EntryNumber>,
     /// The keys that are damaged now. The first PUT that replaces the damage ends that.
     pub damaged_keys: BTreeSet<String>,
+    /// The `Last-Modified` of each object, in Unix seconds.
+    pub modification_times: BTreeMap<String, i64>,
 }
 
 impl StoreState {

@@ -16,6 +16,7 @@ use snapdisk_blockmap::object_cache::{ObjectCache, ObjectCacheConfig};
 use snapdisk_blockmap::reader::SnapshotReader;
 use snapdisk_emulator::MemoryStore;
 use snapdisk_format::catalog::{IndexEntry, parse_volume_id};
+use snapdisk_format::cluster::{COPY_RECORD_KEY, CopyRecord};
 use snapdisk_format::envelope::Record;
 use snapdisk_format::log::{LogPhase, LogState, SEAL_LENGTH};
 use snapdisk_format::manifest::{Manifest, Schedule, Snapshot, VolumeState};
@@ -380,7 +381,14 @@ impl StoreBackend for MonitoredStore {
         tracing::debug!(key, length = bytes.len(), is_applied = result.is_ok(), "PUT");
         let etag = result?;
         self.simulation.record_in_trace((key, &etag.0));
-        if is_manifest_key(key) {
+        self.state.lock().modification_times.insert(key.to_owned(), self.get_unix_seconds());
+        if key == COPY_RECORD_KEY {
+            let CopyRecord { position, .. } = decode_record(key, &bytes);
+            // Like a server, the monitor converts each manifest to the cluster generation.
+            for record in self.state.lock().manifests.values_mut() {
+                record.manifest.adopt_generation(position.generation);
+            }
+        } else if is_manifest_key(key) {
             let manifest = decode_record(key, &bytes);
             tracing::debug!(?manifest);
             self.record_manifest(manifest, &mut segments_by_root).await;
@@ -397,6 +405,14 @@ impl StoreBackend for MonitoredStore {
         Ok(etag)
     }
 
+    fn has_modification_times(&self) -> bool {
+        true
+    }
+
+    async fn get_modification_time(&self, key: &str) -> Result<i64, RequestError> {
+        self.state.lock().modification_times.get(key).copied().ok_or(RequestError::NotFound)
+    }
+
     async fn list(
         &self,
         prefix: &str,
@@ -410,6 +426,7 @@ impl StoreBackend for MonitoredStore {
         tracing::debug!(?keys, "DELETE");
         for key in keys {
             self.simulation.record_in_trace(key);
+            self.state.lock().modification_times.remove(key);
             assert!(!is_manifest_key(key) && parse_log_state_key(key).is_none(), "DELETE of {key}");
             if let Some(object) = keys::parse_object_key(keys::get_original_key(key)) {
                 self.state.lock().check_deletion(object);

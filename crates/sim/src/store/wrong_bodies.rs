@@ -48,6 +48,14 @@ impl StoreBackend for WrongBodyStore {
         self.backend.put(key, bytes, condition).await
     }
 
+    fn has_modification_times(&self) -> bool {
+        self.backend.has_modification_times()
+    }
+
+    async fn get_modification_time(&self, key: &str) -> Result<i64, RequestError> {
+        self.backend.get_modification_time(key).await
+    }
+
     async fn list(
         &self,
         prefix: &str,

@@ -5,8 +5,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use snapdisk_api::{CreateSnapshotRequest, ErrorCode};
+use snapdisk_format::cluster::{COPY_MARKER_PREFIX, COPY_RECORD_KEY, CopyPosition};
 use snapdisk_format::{SnapshotId, VolumeId};
 use snapdisk_nbd::ClientError;
+use snapdisk_server::Server;
+use snapdisk_store::StoreBackend;
 use snapdisk_workload::{CacheMode, CheckedClient, VolumeKey};
 
 use super::model::VolumeModel;
@@ -14,6 +17,7 @@ use super::operations::Failure;
 use super::plain::PROGRESS_TIMEOUT;
 use super::{RETRY_DELAY, Workload};
 use crate::cluster::{CLIENT_HOST, CrashKind};
+use crate::copy_knowledge::CopyKnowledge;
 
 /// The share of the seeds with faults and cache disks.
 const ROLLBACK_PROBABILITY: f64 = 0.6;
@@ -38,15 +42,26 @@ impl Workload {
         // The logs of killed servers need their replicas, so those belong to the backup.
         let create_backup = async {
             let images = Vec::from_iter(nodes.iter().map(|node| node.replica_file.get_image()));
-            (store.create_backup().await, images)
+            (store.create_backup().await, images, self.list_stored_export_names())
         };
-        let (backup, images) = self.run_without_servers(create_backup).await;
+        let (backup, images, export_names) = self.run_without_servers(create_backup).await;
         let discarded_snapshots = self.overwrite_volumes(|_| self.checker.create_volume()).await;
+        let positions = Vec::from_iter(self.get_copy_position().await);
         let restore_backup = async {
             nodes.iter().zip(images).for_each(|(node, image)| node.replica_file.set_image(image));
             store.restore_backup(backup).await;
+            *self.cluster.copy_knowledge.lock() = self.leave_copy_evidence(positions).await;
         };
         self.run_without_servers(restore_backup).await;
+        *self.cluster.copy_knowledge.lock() = CopyKnowledge::default();
+        for name in export_names {
+            let client =
+                self.open_export(CLIENT_HOST, &self.cluster.pick_node().address, &name).await;
+            assert!(client.is_err(), "the restored bucket accepts the original's export {name}");
+        }
+        let reset =
+            |server: Server| async move { server.volumes.reset_exports_after_restore().await };
+        self.cluster.call_api(reset).await.result.expect("the reset has no precondition");
         if self.random.draw_bool(0.7) {
             let snapshots = self.overwrite_volumes(|volume| volume.key).await;
             assert!(
@@ -55,6 +70,49 @@ impl Workload {
             );
             self.run_without_servers(async {}).await;
         }
+        if self.random.draw_bool(0.3) {
+            self.rewrite_bucket_after_crash().await;
+        }
+    }
+
+    fn list_stored_export_names(&self) -> Vec<String> {
+        let volumes = self.state.lock().volumes.clone();
+        let manifests = volumes.iter().filter_map(|it| self.cluster.store.find_manifest(&it.name));
+        manifests.map(|manifest| format!("{}+{}", manifest.name, manifest.token)).collect()
+    }
+
+    async fn get_copy_position(&self) -> Option<CopyPosition> {
+        let get_position = |server: Server| async move { Ok(server.get_copy_position()) };
+        self.cluster.call_api(get_position).await.result.expect("the call cannot fail")
+    }
+
+    /// Selects how the backup was restored: as a disk image, by a complete copy, or by a copy that lacks
+    /// the marker or its record.
+    async fn leave_copy_evidence(&self, known_positions: Vec<CopyPosition>) -> CopyKnowledge {
+        let store = &self.cluster.store;
+        if self.random.draw_bool(0.25) {
+            return CopyKnowledge { known_positions, is_copy: None };
+        }
+        store.rewrite_objects();
+        let markers = store.get_memory_store().list_objects(COPY_MARKER_PREFIX);
+        let omitted_keys = match self.random.draw_index(3) {
+            0 => Vec::new(),
+            1 => vec![COPY_RECORD_KEY.to_owned()],
+            _ => markers.into_iter().map(|marker| marker.key).collect(),
+        };
+        store.delete(&omitted_keys).await.expect("a memory store has no faults");
+        CopyKnowledge { known_positions: Vec::new(), is_copy: Some(true) }
+    }
+
+    async fn rewrite_bucket_after_crash(&self) {
+        let cluster = &self.cluster;
+        let get_generation = async || self.get_copy_position().await.map(|it| it.generation);
+        let generation = get_generation().await;
+        cluster.nodes.iter().for_each(|node| cluster.crash_server(node, CrashKind::Kill));
+        cluster.copy_knowledge.lock().is_copy = Some(false);
+        self.run_without_servers(async { cluster.store.rewrite_objects() }).await;
+        cluster.copy_knowledge.lock().is_copy = None;
+        assert_eq!(get_generation().await, generation, "a rewritten bucket was taken for a copy");
     }
 
     pub(super) async fn run_without_servers<T>(&self, action: impl Future<Output = T>) -> T {

@@ -107,7 +107,7 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
         disk,
         replica_file,
     };
-    // On a restored bucket, this writes the manifest of every volume.
+    // This can wait for the store, and for the leases of earlier servers.
     let server = extend_start_timeout(Server::start(config, environment)).await?;
     let revocation_task =
         revocation_file.clone().map(|file| runtime.spawn(file.follow_changes(server.clone())));

@@ -19,6 +19,17 @@ impl MonitoredStore {
         Backup { objects, state: self.state.lock().clone() }
     }
 
+    /// Gives every object the current modification time, as a copy or a re-encryption does.
+    pub fn rewrite_objects(&self) {
+        let now = self.get_unix_seconds();
+        self.state.lock().modification_times.values_mut().for_each(|time| *time = now);
+    }
+
+    pub(super) fn get_unix_seconds(&self) -> i64 {
+        self.simulation.get_runtime().get_unix_time().as_secs() as i64
+    }
+
+    /// Also restores the modification times, like an image of the store's disk.
     /// No server may be running, and no request may be outstanding.
     pub async fn restore_backup(&self, backup: Backup) {
         self.segments_by_root.lock().await.clear();

@@ -128,8 +128,12 @@ impl State {
         for BatchRecord { layout, last_sequence, gateway_position, .. } in replayed_batches {
             overlay.insert_layout(&layout);
             dirty.block_count += layout.iterate_blocks().count() as u64;
-            // Attach and detach cover all earlier writes, so the batch has the same attachment.
-            position = WritePosition { sequence: last_sequence, gateway: gateway_position };
+            // Attach and detach cover all earlier writes, so only a batch of an earlier cluster
+            // generation has another attachment than the manifest.
+            let attachment_id = position.gateway.map(|current| current.attachment);
+            let gateway = gateway_position.filter(|it| Some(it.attachment) == attachment_id);
+            position =
+                WritePosition { sequence: last_sequence, gateway: gateway.or(position.gateway) };
         }
         let max_generation_age = checkpoint::draw_max_generation_age(runtime);
         let sequence = SegmentPosition::create_first_sequence(runtime.random_u64());
