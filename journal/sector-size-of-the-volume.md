@@ -10,7 +10,7 @@ extension can succeed, because this volume is byte for byte a valid 512-byte ima
 `attach` left its size in the record, and a container without a record got a guess.
 
 ## Decision
-`create` or `import` sets the size, and `volume set` changes it. Content can only cause a refusal, and passing the volume's size overrides each refusal.
+`create` or `import` sets the size, and `volume set` changes it. Content can only supply a missing size or cause a refusal, and passing the volume's size overrides each refusal.
 The stored record is that of format 3. Its distinction between a default and a requested size is still useful: weak evidence refuses only a default,
 so a leftover signature costs at most one refusal.
 
@@ -27,11 +27,15 @@ reason until its stall timeout.
 | | Record it if the volume has the default and no mapped block | Chosen: no partition exists that could move. |
 | A volume without a record | Keep the detection | Keeps the bug and all of its code. |
 | | Always refuse | Stops every fork of every imported template. |
-| | 512, and refuse a container or an MBR that fits both sizes | Chosen: every filesystem mounts with 512. |
+| | 512, and refuse a container or an MBR that fits both sizes | The first choice, since every filesystem mounts with 512. It was not recorded, so an MBR that the device wrote refused the next `attach`, and a gateway of the previous release moved a raw partition at sector 256. |
+| | The same, and record 512 | A gateway of the previous release selects 4096 for ext4, so the owner would refuse it. |
+| | Apply the rule of `import` once, and record the result | Chosen: both releases then agree for empty volumes, partition tables and ext4. |
 | `import` of such a container or MBR without the option | Refuse | Breaks imports for virtual machines, which never need the size. |
 | | Leave the size unset | Chosen: the first kernel device asks for it. |
 | Signatures inside partitions | Ignore them | A small 512-byte image that `qemu-img` wrote to a new volume would silently get wrong partitions. |
 | | Refuse on them | Chosen. |
+| An MBR whose signatures do not decide | Accept the default | The first choice. An independent test, by a model, copied a 16 MiB image with an unknown filesystem to a new volume, and its partition moved from 1 MiB to 8 MiB. |
+| | Assume 512 unless a partition starts at sector 256, and refuse the other default | Chosen: it costs one refusal for an unusual layout. |
 
 `import` tests an MBR against the image's size and not the volume's. Any table that covers more than an eighth of its image thus proves 512.
 

@@ -32,6 +32,8 @@ pub(super) const GPT_MAGIC: &[u8] = b"EFI PART";
 pub(super) const GPT_PROTECTIVE_TYPE: u8 = 0xee;
 const MBR_ENTRIES_OFFSET: usize = 446;
 const MBR_ENTRY_BYTES: usize = 16;
+/// Where partitioning tools start the first partition by default.
+const DEFAULT_PARTITION_OFFSET: u64 = 1 << 20;
 /// `s_log_block_size`: the block size is 1 KiB shifted left by this field.
 const EXT_BLOCK_SHIFT_OFFSET: usize = 1048;
 /// `BytesPerSectorShift`.
@@ -46,14 +48,26 @@ pub enum SectorEvidence {
     /// No known structure depends on the sector size.
     Independent,
     Required(SectorSize),
-    /// An MBR fits with both sizes, or a container may hide a partition table. `likely_size` is the
-    /// only one with which a partition starts at a known signature, which may be a leftover.
+    /// An MBR fits with both sizes, or a container may hide a partition table. Only an MBR has a
+    /// `likely_size`, which is wrong after a leftover signature or with an unusual alignment.
     Ambiguous {
         likely_size: Option<SectorSize>,
     },
 }
 
 use SectorEvidence::{Ambiguous, Independent, Required};
+
+impl SectorEvidence {
+    /// Returns the sector size for content of `size_bytes` that has none, or `None` if the content
+    /// may depend on a size that it does not prove.
+    pub fn select_initial_size(self, size_bytes: u64) -> Option<SectorSize> {
+        match self {
+            Independent => Some(SectorSize::get_default(size_bytes)),
+            Required(sector_size) => Some(sector_size),
+            Ambiguous { .. } => None,
+        }
+    }
+}
 
 /// `read` takes an offset and a length within `size_bytes`.
 pub async fn inspect_content<E, F: Future<Output = Result<Vec<u8>, E>>>(
@@ -86,7 +100,15 @@ pub async fn inspect_content<E, F: Future<Output = Result<Vec<u8>, E>>>(
             }
         }
     }
-    Ok(Ambiguous { likely_size: likely_sizes.pop().filter(|_| likely_sizes.is_empty()) })
+    let has_default_offset =
+        |it: &Partition| it.start_sector * Bytes4096.get_bytes() == DEFAULT_PARTITION_OFFSET;
+    let likely_size = match likely_sizes[..] {
+        [size] => size,
+        _ if partitions.iter().any(has_default_offset) => Bytes4096,
+        // Nearly all disk images are made for 512-byte sectors.
+        _ => Bytes512,
+    };
+    Ok(Ambiguous { likely_size: Some(likely_size) })
 }
 
 /// The first [`HEADER_BYTES`] of a volume or partition, padded with zeros.

@@ -1,7 +1,7 @@
 //! The logical block size of a device.
 //!
-//! It is a property of the volume. The content never selects it, since a leftover signature would
-//! then move the partitions: it is inspected only to refuse a contradiction.
+//! It is a property of the volume. The content never changes it, since a leftover signature would
+//! then move the partitions: it can only supply a missing size, or cause a refusal.
 
 mod content;
 
@@ -30,21 +30,29 @@ pub async fn select_sector_size(
         let result = gateway.read_data(offset, length).await;
         result.map(Vec::from).map_err(|cause| DeviceError::UnreadableHeader { offset, cause })
     };
-    check_record(record, inspect_content(gateway.get_export_info().size_bytes, read).await?)
+    let size_bytes = gateway.get_export_info().size_bytes;
+    let sector_size = check_record(record, inspect_content(size_bytes, read).await?, size_bytes)?;
+    if record == SectorSizeRecord::Unknown {
+        // The device may write an MBR or a container, which does not show its sector size.
+        let request = SectorSizeRecord::new(sector_size, false);
+        gateway.record_sector_size(request).await.map_err(DeviceError::SectorSizeRecord)?;
+    }
+    Ok(sector_size)
 }
 
-/// Returns the size of `record`, unless `evidence` contradicts it.
+/// Returns the size of `record` unless `evidence` contradicts it, or the initial size if it has none.
 fn check_record(
     record: SectorSizeRecord,
     evidence: SectorEvidence,
+    volume_size_bytes: u64,
 ) -> Result<SectorSize, DeviceError> {
-    // Every filesystem can be mounted with 512-byte sectors.
-    let volume_size = record.get_size().unwrap_or(SectorSize::Bytes512);
+    let Some(volume_size) = record.get_size() else {
+        return evidence
+            .select_initial_size(volume_size_bytes)
+            .ok_or(DeviceError::UnknownSectorSize);
+    };
     let content_size = match evidence {
         SectorEvidence::Required(size) => size,
-        SectorEvidence::Ambiguous { .. } if record == SectorSizeRecord::Unknown => {
-            return Err(DeviceError::UnknownSectorSize);
-        }
         SectorEvidence::Ambiguous { likely_size: Some(size) } if !record.is_requested() => size,
         _ => volume_size,
     };

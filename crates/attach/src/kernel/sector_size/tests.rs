@@ -63,8 +63,9 @@ fn only_the_extent_of_an_mbr_proves_its_unit() {
         (63, 30_000, &[][..], Required(Bytes512)),
         (63, 100, &[63 * 512], Ambiguous { likely_size: Some(Bytes512) }),
         (2048, 100, &[2048 * 4096], Ambiguous { likely_size: Some(Bytes4096) }),
-        (2048, 100, &[], Ambiguous { likely_size: None }),
-        (2048, 100, &[2048 * 512, 2048 * 4096], Ambiguous { likely_size: None }),
+        (2048, 100, &[], Ambiguous { likely_size: Some(Bytes512) }),
+        (256, 100, &[], Ambiguous { likely_size: Some(Bytes4096) }),
+        (2048, 100, &[2048 * 512, 2048 * 4096], Ambiguous { likely_size: Some(Bytes512) }),
     ] {
         let image = Image::with_partition(LINUX_TYPE, start_sector, sector_count);
         let image =
@@ -88,14 +89,16 @@ fn content_can_refuse_a_record_but_never_changes_its_size() {
     const REFUSED: u64 = 0;
     let records = [Unknown, Detected512, Requested512, Detected4096, Requested4096];
     for (evidence, expected) in [
-        (Independent, [512, 512, 512, 4096, 4096]),
+        (Independent, [4096, 512, 512, 4096, 4096]),
         (Required(Bytes512), [512, 512, 512, REFUSED, REFUSED]),
-        (Required(Bytes4096), [REFUSED, REFUSED, REFUSED, 4096, 4096]),
+        (Required(Bytes4096), [4096, REFUSED, REFUSED, 4096, 4096]),
         (Ambiguous { likely_size: None }, [REFUSED, 512, 512, 4096, 4096]),
         (Ambiguous { likely_size: Some(Bytes512) }, [REFUSED, 512, 512, REFUSED, 4096]),
         (Ambiguous { likely_size: Some(Bytes4096) }, [REFUSED, REFUSED, 512, 4096, 4096]),
     ] {
-        let get_bytes = |it| check_record(it, evidence).map_or(REFUSED, SectorSize::get_bytes);
+        let get_bytes = |it| {
+            check_record(it, evidence, SIZE_BYTES as u64).map_or(REFUSED, SectorSize::get_bytes)
+        };
         assert_eq!(records.map(get_bytes), expected, "{evidence:?}");
     }
 }
@@ -104,7 +107,7 @@ fn content_can_refuse_a_record_but_never_changes_its_size() {
 fn container_without_a_record_is_refused() {
     for signature in CONTAINERS {
         let evidence = Image::new(SIZE_BYTES).with_signature(0, signature).inspect_content();
-        let result = check_record(SectorSizeRecord::Unknown, evidence);
+        let result = check_record(SectorSizeRecord::Unknown, evidence, SIZE_BYTES as u64);
         assert!(matches!(result, Err(DeviceError::UnknownSectorSize)), "{result:?}");
     }
 }

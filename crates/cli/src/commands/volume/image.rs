@@ -24,7 +24,7 @@ use snapdisk_api::{
     ErrorCode, ForkVolumeRequest, SnapshotInfo, TokenCondition, VolumeInfo,
     format_export_snapshot_name, format_import_name,
 };
-use snapdisk_attach::kernel::{SectorEvidence, inspect_content};
+use snapdisk_attach::kernel::inspect_content;
 use snapdisk_format::manifest::SectorSize;
 use snapdisk_nbd::{Client, Command, ExtentFlags, NbdUri, Request, Response};
 use snapdisk_protocol::dial_server;
@@ -198,11 +198,7 @@ async fn detect_sector_size(file: &File, image_bytes: u64) -> io::Result<Option<
         let mut data = vec![0; length as usize];
         file.read_exact_at(&mut data, offset).map(|()| data)
     };
-    Ok(match inspect_content(image_bytes, read).await? {
-        SectorEvidence::Independent => Some(SectorSize::get_default(image_bytes)),
-        SectorEvidence::Required(sector_size) => Some(sector_size),
-        SectorEvidence::Ambiguous { .. } => None,
-    })
+    Ok(inspect_content(image_bytes, read).await?.select_initial_size(image_bytes))
 }
 
 async fn upload_image(file: &Arc<File>, image_bytes: u64, client: &Client) -> Result<()> {

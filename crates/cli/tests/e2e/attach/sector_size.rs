@@ -3,7 +3,7 @@
 use super::device::GuestGateway;
 use super::proxy::{Proxy, ProxyFault};
 use super::start_cluster;
-use crate::harness::{Cluster, Guest};
+use crate::harness::{Cluster, Guest, connect_nbd};
 
 const CREATE_MBR: &str = r"printf 'n\np\n1\n2048\n+32M\nw\n' | busybox fdisk -u /dev/nbd0";
 const CREATE_GPT: &str = "echo ,32M | sfdisk --quiet --label gpt /dev/nbd0";
@@ -162,12 +162,43 @@ async fn leftover_signature_does_not_move_a_partition() {
         assert_eq!(output, "saved\n", "{arguments}");
         gateway.terminate().await;
     };
-    run_on_device("", "echo 2048,,83 | sfdisk --quiet /dev/nbd0; echo saved >/dev/nbd0p1").await;
-    // With 512-byte sectors, the partition would start at this signature.
-    run_on_device("", "printf XFSB | dd of=/dev/nbd0 bs=1M seek=1 status=none").await;
+    // With 512-byte sectors, the partition would start at the XFS signature.
+    let script = "echo 2048,,83 | sfdisk --quiet /dev/nbd0; echo saved >/dev/nbd0p1
+        printf XFSB | dd of=/dev/nbd0 bs=1M seek=1 status=none";
+    run_on_device("", script).await;
     expect_refusal(&guest, &cluster, "work", "pass --sector-size 4096").await;
     run_on_device("--sector-size 4096", "").await;
     run_on_device("", "").await;
+}
+
+#[tokio::test]
+async fn copied_mbr_without_a_known_filesystem_is_refused_with_the_default_size() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let mut mbr = vec![0; 512];
+    // The start sector and the sector count are both 2048.
+    mbr[454..462].copy_from_slice(&2048u32.to_le_bytes().repeat(2));
+    mbr[510..].copy_from_slice(&[0x55, 0xaa]);
+    let client = connect_nbd(&cluster.servers[0], "work").await.unwrap();
+    client.write(0, mbr.into()).await.unwrap();
+    client.disconnect().await;
+    expect_refusal(&guest, &cluster, "work", "made for 512-byte sectors").await;
+    cluster.run_cli("volume set work --sector-size 512").await.expect_success();
+    expect_sector_size(&guest, &cluster, "work", 512).await;
+}
+
+#[tokio::test]
+async fn first_device_of_an_older_volume_records_its_sector_size() {
+    let guest = Guest::boot().await;
+    let mut cluster = Cluster::start(0).await;
+    cluster.add_server_of_release(Some("snapdisk-format-3")).await;
+    assert_eq!(cluster.create_volume("work", 1 << 30).await.sector_size_bytes, None);
+    let arguments = "work --device /dev/nbd0";
+    for script in ["echo ,32M | sfdisk --quiet /dev/nbd0; echo saved >/dev/nbd0p1", ""] {
+        let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+        assert_eq!(guest.run_script(&format!("{script}\nhead -c 6 /dev/nbd0p1")).await, "saved\n");
+        gateway.terminate().await;
+    }
 }
 
 #[tokio::test]
