@@ -143,8 +143,7 @@ impl<C: Completion> RequestQueue<C> {
         let recorded_count = writes.iter().filter(|(_, record)| record.is_some()).count();
         let unrecorded_numbers =
             durable + 1 + recorded_count as u64..durable + 1 + writes.len() as u64;
-        self.chain =
-            WriteChain::resume_chain(durable, ring.load_durable_hash(), unrecorded_numbers);
+        self.chain = WriteChain::resume_chain(durable, ring.load_chain_base(), unrecorded_numbers);
         for (write, record) in &writes {
             let payload = record.and_then(|record| ring.read_payload(record)).unwrap_or_default();
             self.chain.append_write(WriteDigest::new(write.offset, write.kind, &payload));

@@ -32,6 +32,16 @@ impl WriteDigest {
     }
 }
 
+/// The value from which a resumed process recomputes the hashes of the retained writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ChainBase {
+    DurableHash(WriteHash),
+    /// The last write of a gateway of format version 3, which computes no hashes. The chain starts
+    /// after it, so that every later process computes the same hashes for the later writes.
+    LastUnhashedNumber(u64),
+    Unknown,
+}
+
 /// The hashes of the last durable write and of all later ones.
 #[derive(Default)]
 pub(crate) struct WriteChain {
@@ -40,6 +50,8 @@ pub(crate) struct WriteChain {
     retained_writes: VecDeque<(WriteDigest, WriteHash)>,
     /// The writes that an earlier process may have sent with other hashes than this one computes.
     unverifiable_numbers: Range<u64>,
+    /// See [`ChainBase::LastUnhashedNumber`]. The writes up to this one have the default hash.
+    last_unhashed_number: u64,
 }
 
 impl WriteChain {
@@ -47,21 +59,25 @@ impl WriteChain {
     /// `unrecorded_numbers.end`, with empty ones for `unrecorded_numbers`.
     pub fn resume_chain(
         durable_number: u64,
-        durable_hash: Option<WriteHash>,
+        base: ChainBase,
         unrecorded_numbers: Range<u64>,
     ) -> Self {
-        let start = durable_hash.map_or(durable_number, |_| unrecorded_numbers.start);
-        Self {
-            durable_number,
-            durable_hash: durable_hash.unwrap_or_default(),
-            retained_writes: VecDeque::new(),
-            unverifiable_numbers: start..unrecorded_numbers.end,
+        let mut chain =
+            Self { durable_number, unverifiable_numbers: unrecorded_numbers, ..Self::default() };
+        match base {
+            ChainBase::DurableHash(hash) => chain.durable_hash = hash,
+            ChainBase::LastUnhashedNumber(number) => chain.last_unhashed_number = number,
+            ChainBase::Unknown => chain.unverifiable_numbers.start = durable_number,
         }
+        chain
     }
 
     pub fn append_write(&mut self, digest: WriteDigest) {
         let previous_hash = self.get_hash(self.get_last_number());
-        let hash = xxh3_64_with_seed(&digest.0.to_le_bytes(), previous_hash.0);
+        let hash = match self.get_last_number() < self.last_unhashed_number {
+            true => 0,
+            false => xxh3_64_with_seed(&digest.0.to_le_bytes(), previous_hash.0),
+        };
         self.retained_writes.push_back((digest, WriteHash(hash >> (u64::BITS - WRITE_HASH_BITS))));
     }
 
@@ -88,7 +104,8 @@ impl WriteChain {
 
     /// Like [`Self::get_hash`], but `None` if an owner may have received another hash with that write.
     pub fn find_verifiable_hash(&self, number: u64) -> Option<WriteHash> {
-        (!self.unverifiable_numbers.contains(&number)).then(|| self.get_hash(number))
+        (number > self.last_unhashed_number && !self.unverifiable_numbers.contains(&number))
+            .then(|| self.get_hash(number))
     }
 
     /// Fails unless the owner's writes up to `applied` are this gateway's. `applied_hash` is `None`
@@ -166,11 +183,24 @@ mod tests {
     #[test]
     fn resume_skips_only_the_writes_whose_hashes_it_cannot_compute() {
         let owner = extend_chain(WriteChain::default(), &["a", "b", "c", "d"]);
-        for (durable_hash, expected) in [(Some(owner.get_hash(1)), &[1, 3][..]), (None, &[1, 2, 3])]
-        {
-            let chain = WriteChain::resume_chain(1, durable_hash, 3..4);
+        let known = ChainBase::DurableHash(owner.get_hash(1));
+        for (base, expected) in [(known, &[1, 3][..]), (ChainBase::Unknown, &[1, 2, 3])] {
+            let chain = WriteChain::resume_chain(1, base, 3..4);
             let chain = extend_chain(chain, &["other", "", "d"]);
             assert_eq!(list_accepted_numbers(&chain, &owner), expected);
         }
+    }
+
+    #[test]
+    fn resume_verifies_the_writes_after_those_of_format_3() {
+        let resume_chain = |durable_number, payloads: &[&str]| {
+            let base = ChainBase::LastUnhashedNumber(2);
+            extend_chain(WriteChain::resume_chain(durable_number, base, 5..5), payloads)
+        };
+        let owner = resume_chain(0, &["a", "b", "c", "d"]);
+        let chain = resume_chain(1, &["b", "c", "other"]);
+        assert_eq!(list_accepted_numbers(&chain, &owner), [1, 2, 3]);
+        assert_eq!(list_accepted_numbers(&resume_chain(2, &["c", "d"]), &owner), [2, 3, 4]);
+        assert_eq!(list_accepted_numbers(&resume_chain(2, &["other", "d"]), &owner), [2]);
     }
 }

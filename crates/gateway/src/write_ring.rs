@@ -16,7 +16,7 @@ use snapdisk_format::manifest::WriteHash;
 use self::paged_memory::PagedMemory;
 pub use self::paged_memory::SharedMemory;
 use crate::error::GatewayError;
-use crate::write_chain::WRITE_HASH_BITS;
+use crate::write_chain::{ChainBase, WRITE_HASH_BITS};
 
 const RECORD_HEADER_BYTES: usize = 32;
 /// This byte of a record's header is 0 in the checksum, and is set when the write fails.
@@ -46,7 +46,8 @@ enum Field {
     FirstUnrecordedNumber = 40,
     /// The last write that an owner has reported as applied. No later one has completed.
     AppliedNumber = 48,
-    /// The hash of the write `DurableNumber`, or an invalid word if it is unknown.
+    /// The hash of the write `DurableNumber`, or an invalid word if it is unknown. A gateway of format
+    /// version 3 leaves a copy of its `LastNumber` here, which stays until a later write is durable.
     DurableHash = 56,
 }
 
@@ -169,8 +170,15 @@ impl WriteRing {
         applied
     }
 
+    pub fn load_chain_base(&self) -> ChainBase {
+        match self.load_field(Field::DurableHash) {
+            Ok(number) => ChainBase::LastUnhashedNumber(number),
+            Err(_) => self.load_durable_hash().map_or(ChainBase::Unknown, ChainBase::DurableHash),
+        }
+    }
+
     /// Returns `None` in the memory of a gateway of format version 3, which computes no hashes.
-    pub fn load_durable_hash(&self) -> Option<WriteHash> {
+    fn load_durable_hash(&self) -> Option<WriteHash> {
         let word = self.memory.load_header_word(Field::DurableHash as u64);
         Some(WriteHash(word >> FIELD_CHECKSUM_BITS)).filter(|&hash| self.encode_hash(hash) == word)
     }
@@ -205,10 +213,15 @@ impl WriteRing {
         durable_hash: Option<WriteHash>,
         first_retained: Option<Record>,
     ) {
-        // A kill between two of these stores must not leave a number with another write's hash.
-        self.store_durable_hash(None);
-        self.store_field(Field::DurableNumber, durable);
-        self.store_durable_hash(durable_hash);
+        if matches!(self.load_chain_base(), ChainBase::LastUnhashedNumber(last) if durable <= last)
+        {
+            self.store_field(Field::DurableNumber, durable);
+        } else {
+            // A kill between two of these stores must not leave a number with another write's hash.
+            self.store_durable_hash(None);
+            self.store_field(Field::DurableNumber, durable);
+            self.store_durable_hash(durable_hash);
+        }
         self.free_records(durable, first_retained);
     }
 

@@ -311,3 +311,13 @@ fn memory_of_format_3_has_an_applied_number_and_no_hash() {
         assert_eq!(ring.load_durable_hash(), None);
     }
 }
+
+#[test]
+fn last_number_of_format_3_stays_until_a_later_write_is_durable() {
+    let mut ring = TestMemory::default().create_small_ring();
+    ring.store_field(Field::DurableHash, 2);
+    ring.free_writes(2, None, None);
+    assert_eq!(ring.load_chain_base(), ChainBase::LastUnhashedNumber(2));
+    ring.free_writes(3, Some(WriteHash(7)), None);
+    assert_eq!(ring.load_chain_base(), ChainBase::DurableHash(WriteHash(7)));
+}
