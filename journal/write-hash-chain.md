@@ -56,6 +56,16 @@ A QEMU guest with a kernel device was saved with `migrate`, and then ran twice. 
 missing in 3 of 3 trials. With the chain, exactly the fsync of the stored write succeeded in all 3. The module `attach::socket::clones` and the simulator's
 round `ClonedGateway` do the same with a copy of the gateway's state.
 
+An independent test, by a model, then found two gaps.
+
+- A gateway that was upgraded from `1360de2b` had no hash in its ring until its next durable write. A clone of it that was killed with pending writes
+  skipped the comparison at its resume, appended to the original's writes, and made the original fail. The earlier release leaves its last write number in
+  the word of the hash, so the chain now starts after that number. Storing a hash of zero instead was rejected: after a rollback of the gateway and a second
+  upgrade, the owner can have another hash for that write, and the only gateway would fail.
+- If one copy wrote and detached cleanly, the other failed, but its restart had the same export name, and a client that reconnected read the first copy's writes.
+  To the server this is a clean restart on one host. Only the host knows otherwise, because it still has the attachment's record, so it now requests a new name.
+  The cost is a new name also after a kill between a detach and the removal of its record.
+
 ## Limits
 
 - No server can know which copy is the original. The first to write survives. Until then both are the same gateway, and replace each

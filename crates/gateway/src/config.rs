@@ -49,6 +49,9 @@ pub struct GatewayConfig {
     pub dead_attachments: Vec<AttachmentId>,
     /// Without it, only an operator releases the hold of a snapshot's gateway that has died.
     pub hold_registry: Option<Arc<dyn HoldRegistry>>,
+    /// The volumes that this host has attached, and has not detached cleanly itself. They get a new
+    /// export name, since a clone with the same `endpoint` may have written to them and detached them.
+    pub undetached_volumes: Vec<VolumeId>,
     /// Limits the writes that are not yet durable. A single larger request is still accepted.
     pub write_buffer_bytes: u32,
     /// The gateway fails when a request has been incomplete for this long, and no earlier one has
@@ -83,6 +86,7 @@ impl GatewayConfig {
             is_forced: false,
             dead_attachments: Vec::new(),
             hold_registry: None,
+            undetached_volumes: Vec::new(),
             write_buffer_bytes: 192 << 20,
             stall_timeout: Self::DEFAULT_STALL_TIMEOUT,
             attach_timeout: Duration::from_secs(30),

@@ -66,6 +66,9 @@ pub struct AttachRequest {
     /// The gateway enforces [`Attached::is_single_writer`]. One of format version 3 does not.
     #[serde(default)]
     pub supports_single_writer: bool,
+    /// The export name must change, even if the last attachment ended cleanly at `endpoint`.
+    #[serde(default)]
+    pub needs_new_export_name: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

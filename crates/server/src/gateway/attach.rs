@@ -7,7 +7,7 @@ use snapdisk_cluster::{Cluster, OwnerError, VolumeRequest, query_absent_connecti
 use snapdisk_format::manifest::Attachment;
 use snapdisk_protocol::gateway::{AttachRequest, Attached, Refusal};
 use snapdisk_volume::edit_owned_volume;
-use snapdisk_volume::volume::{Displacement, Volume, VolumeError};
+use snapdisk_volume::volume::{Displacement, GatewayEndpoint, Volume, VolumeError};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct AttachVolume(pub(super) AttachRequest);
@@ -49,6 +49,8 @@ impl VolumeRequest for AttachVolume {
         } else if !is_forced {
             query_absent_connections(node, &cluster.peers, volume).await;
         }
+        let needs_new_export_name = self.0.needs_new_export_name;
+        let endpoint = endpoint.map(|id| GatewayEndpoint { id, needs_new_export_name });
         let attach = || volume.attach(attachment, holder.clone(), endpoint, token, displacement);
         let mut result = attach().await;
         // The gateway has sent its call to several servers, and the writers may close before the

@@ -43,6 +43,13 @@ impl Displacement {
     }
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct GatewayEndpoint {
+    pub id: EndpointId,
+    /// The endpoint's clients may not have seen all writes of the last attachment.
+    pub needs_new_export_name: bool,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DetachKind {
     /// By the gateway itself on its latest link, once the volume has all its writes.
@@ -63,7 +70,7 @@ impl Volume {
         &self,
         id: AttachmentId,
         holder: String,
-        endpoint: Option<EndpointId>,
+        endpoint: Option<GatewayEndpoint>,
         expected_token: ExportToken,
         displacement: impl Into<Displacement>,
     ) -> Result<(), VolumeError> {
@@ -178,7 +185,7 @@ impl Volume {
     async fn replace_attachment(
         &self,
         check: impl Fn(&State) -> Result<(), VolumeError>,
-        next: Option<(Attachment, Option<EndpointId>)>,
+        next: Option<(Attachment, Option<GatewayEndpoint>)>,
         detach_kind: DetachKind,
     ) -> Result<(), VolumeError> {
         let edit = |manifest: &mut Manifest| {
@@ -218,7 +225,7 @@ impl Volume {
 fn update_latest_attachment(
     manifest: &mut Manifest,
     ended: Option<&Attachment>,
-    endpoint: Option<EndpointId>,
+    endpoint: Option<GatewayEndpoint>,
 ) {
     let Some(attachment) = &manifest.attachment else {
         if let Some(ended) = ended {
@@ -235,13 +242,15 @@ fn update_latest_attachment(
         return;
     };
     let id = attachment.position.attachment;
+    let needs_new_name = endpoint.is_some_and(|endpoint| endpoint.needs_new_export_name);
+    let endpoint = endpoint.map(|endpoint| endpoint.id);
     // Without a record, any write may have followed an attachment of format version 1.
     let is_written = manifest.covered_sequence > WriteSequence(0);
     let first_salt = if is_written && endpoint.is_some() { id.0 } else { 0 };
     let name_salt = manifest.latest_attachment.as_ref().map_or(first_salt, |latest| {
         let is_same_endpoint = latest.endpoint == endpoint;
         let is_unchanged = latest.end_sequence == Some(manifest.covered_sequence);
-        if is_same_endpoint && is_unchanged { latest.name_salt } else { id.0 }
+        if is_same_endpoint && is_unchanged && !needs_new_name { latest.name_salt } else { id.0 }
     });
     manifest.latest_attachment =
         Some(LatestAttachment { id, endpoint, name_salt, end_sequence: None });

@@ -35,7 +35,7 @@ use snapdisk_records::Versioned;
 use snapdisk_runtime::Instant;
 
 pub use self::allocator::SegmentAllocator;
-pub use self::attachment::{DetachKind, Displacement};
+pub use self::attachment::{DetachKind, Displacement, GatewayEndpoint};
 pub use self::checkpoint::{ReleaseKind, UpdateKind};
 use self::commit_times::CommitTimes;
 pub use self::error::VolumeError;

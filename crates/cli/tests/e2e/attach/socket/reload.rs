@@ -161,7 +161,7 @@ async fn overlapping_writes_that_arrive_during_a_reload_keep_their_order() {
 }
 
 /// A reload makes it execute the current program.
-fn start_previous_release(cluster: &Cluster) -> Process {
+pub(super) fn start_previous_release(cluster: &Cluster) -> Process {
     let current = cluster.create_command(&["attach", "work", "--socket", "s"]);
     let previous = get_repository().join("target/test-tools/bin/snapdisk-format-3");
     let mut command = std::process::Command::new(previous);
