@@ -43,7 +43,7 @@ The prefix keeps the copies out of the listings of a takeover, whose pages would
 **Tests.** `saved_writes_survive_damage_to_entries_that_nothing_proves`, `damaged_copy_has_no_effect_and_all_copies_are_collected`, and the
 mutations `entry-has-no-copy`, `copy-not-awaited` and `copy-ignored-by-seal`. The tests that need an unreadable entry delete its copy too.
 
-**Cost.** Twice the PUTs, uploads and storage of log entries ([measurements](../docs/benchmarks.md#entry-copies)), and a flush waits for the slower
+**Cost.** Twice the PUTs, uploads and storage of log entries ([measurements](benchmarks-of-earlier-releases.md#entry-copies)), and a flush waits for the slower
 of two PUTs. One more LIST for each cleanup and each sweep, and a second seal of 16 bytes for each closed log. It needs format version 3.
 
 **Rebuilt logs.** An independent test, by a model, deleted a log's state and one entry, and `volume recover` kept 5 of 20 saved writes
