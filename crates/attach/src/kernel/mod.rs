@@ -10,6 +10,7 @@ mod inventory;
 mod mapped_file;
 mod netlink;
 mod operation;
+mod readahead;
 mod request_load;
 mod scheduler;
 mod sector_size;

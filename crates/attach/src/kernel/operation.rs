@@ -12,6 +12,7 @@ use rustix::ioctl::{NoArg, Opcode, ioctl, opcode};
 use super::device::{CommandFactory, DeviceIdentity, DeviceOperation, Driver};
 use super::device_node::{find_device_node, open_device};
 use super::error::{DeviceError, describe_error};
+use super::readahead::raise_readahead;
 use super::scheduler::disable_scheduler;
 use super::write_back::{flush_device, list_partitions, write_back_device};
 
@@ -34,6 +35,8 @@ pub async fn run_device_operation(
         DeviceOperation::ScanPartitions => {
             // The gateway is about to announce this path.
             find_device_node(&path.get_name()).map_err(describe_error("opening the device"))?;
+            // A container's sysfs is read-only, and the device then works with the kernel's default.
+            _ = raise_readahead(&path.get_name());
             ("BLKRRPART", &complete_partition_scan)
         }
         DeviceOperation::WriteBack => {

@@ -1,4 +1,4 @@
-//! A kernel device must have no I/O scheduler.
+//! The queue settings of a kernel device: no I/O scheduler, and a larger readahead.
 
 use super::device::GuestGateway;
 use super::start_cluster;
@@ -131,4 +131,17 @@ async fn resume_that_cannot_disable_the_scheduler_is_refused_and_loses_no_write(
     );
     assert_eq!(guest.run_script(&script).await, "retained\npending\n");
     gateway.terminate().await;
+}
+
+#[tokio::test]
+async fn attach_raises_only_the_kernels_default_readahead() {
+    const READAHEAD_PATH: &str = "/sys/block/nbd0/queue/read_ahead_kb";
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    for (initial_kib, expected_kib) in [(128, "2048\n"), (256, "256\n")] {
+        guest.run_script(&format!("echo {initial_kib} >{READAHEAD_PATH}")).await;
+        let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+        assert_eq!(guest.run_script(&format!("cat {READAHEAD_PATH}")).await, expected_kib);
+        gateway.terminate().await;
+    }
 }
