@@ -181,6 +181,7 @@ async fn metrics_count_the_work() {
     assert_eq!(get_value("written_bytes_total"), 8192.0);
     assert_eq!(get_value("read_bytes_total"), 4096.0);
     assert_eq!(get_value("volumes"), 1.0);
+    assert_eq!(get_value("read_seconds_count"), 1.0);
     assert!(get_value("commit_seconds_count") >= 1.0);
     assert!(get_value("store_requests_total{operation=\"PUT\"}") >= 1.0);
 }

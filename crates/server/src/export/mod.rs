@@ -267,12 +267,15 @@ impl Export {
         }
         match kind {
             QueryKind::Read => {
+                let ExportResources { runtime, metrics, .. } = &*self.resources;
+                let start = runtime.now();
                 let data = match &self.source {
                     Volume(session) => session.read(offset, length).await?.confirm().await?,
                     Snapshot(reader) => reader.read(offset, length).await?,
                 };
-                self.resources.metrics.read_count.inc();
-                self.resources.metrics.read_bytes.inc_by(length.into());
+                metrics.read_seconds.observe((runtime.now() - start).as_secs_f64());
+                metrics.read_count.inc();
+                metrics.read_bytes.inc_by(length.into());
                 Ok(Output::Data(data))
             }
             QueryKind::DataRanges => Box::pin(self.find_data_ranges(query)).await,

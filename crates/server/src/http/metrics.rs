@@ -72,6 +72,8 @@ impl Collector for StatisticsCollector {
         write_store_counters(&mut writer, &self.store)?;
         let help = "Time that a flush or FUA write waited for durability";
         writer.write_metric("commit_seconds", help, &statistics.requests.commit_seconds)?;
+        let help = "Time that a read waited for its data and its confirmation";
+        writer.write_metric("read_seconds", help, &statistics.requests.read_seconds)?;
         let counters = EVENT_COUNTERS.iter().copied().flatten();
         let event_counts: BTreeMap<_, _> =
             counters.map(|counter| (counter.get_name(), counter.get_count())).collect();
