@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::ServerReplication;
+use crate::{DurabilityClass, ServerReplication};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ClusterStatus {
@@ -83,6 +83,9 @@ pub struct ClusterSettings {
     pub attachment_timeout_seconds: u64,
     /// The names of the credentials that the servers refuse.
     pub revoked_credentials: Vec<String>,
+    /// The class of a volume that is created or imported without one.
+    #[serde(default)]
+    pub default_durability: DurabilityClass,
 }
 
 /// An absent field keeps its setting.
@@ -92,6 +95,8 @@ pub struct UpdateSettingsRequest {
     pub snapshot_interval_seconds: Option<u64>,
     pub snapshot_retention_seconds: Option<u64>,
     pub attachment_timeout_seconds: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub default_durability: Option<DurabilityClass>,
     /// Names to add to `revoked_credentials`.
     pub revoke_credentials: Vec<String>,
     /// Names to remove from `revoked_credentials`.

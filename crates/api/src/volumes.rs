@@ -78,7 +78,7 @@ pub struct CreateVolumeRequest {
     /// 512 or 4096. Null for 4096, or for 512 if `size_bytes` is not a multiple of 4096.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sector_size_bytes: Option<u64>,
-    /// Null for `store`.
+    /// Null for the cluster's `default_durability`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub durability: Option<DurabilityClass>,
 }

@@ -10,6 +10,7 @@ mod bucket_copy;
 mod cluster;
 mod config;
 mod connections;
+pub mod durability;
 mod error;
 pub mod events;
 mod failure_detection;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::Record;
-use crate::manifest::Schedule;
+use crate::manifest::{Durability, Schedule};
 use crate::{Generation, LogId};
 
 pub const CLUSTER_RECORD_KEY: &str = "cluster/record";
@@ -57,6 +57,9 @@ pub struct Settings {
     pub schedule: Schedule,
     pub attachment_timeout: Duration,
     pub revoked_credentials: BTreeSet<String>,
+    /// The class of a volume whose creation request names none.
+    #[serde(default)]
+    pub default_durability: Durability,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,18 +10,50 @@ pub enum Feature {
     SnapshotHolds,
     /// A [`crate::Generation`] other than zero.
     ClusterGeneration,
+    /// [`crate::cluster::Settings::default_durability`].
+    DefaultDurability,
     /// `volume set` changes a volume's sector size, and a gateway cannot.
     FixedSectorSize,
     /// [`crate::manifest::InheritedSettings::is_single_writer`].
     SingleWriter,
 }
 
+/// A request needs a [`Feature`] whose format version the cluster has not activated.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{description} needs format version {required_version}, but version {active_version} is \
+     active; `snapdisk status` names the servers to upgrade"
+)]
+pub struct InactiveFeatureError {
+    description: String,
+    required_version: u16,
+    active_version: u16,
+}
+
 impl Feature {
+    /// Fails if `active_version` lacks the feature. `description` names the feature in the error.
+    pub fn require_version(
+        self,
+        active_version: u16,
+        description: &str,
+    ) -> Result<(), InactiveFeatureError> {
+        let required_version = self.get_format_version();
+        if active_version >= required_version {
+            return Ok(());
+        }
+        Err(InactiveFeatureError {
+            description: description.to_owned(),
+            required_version,
+            active_version,
+        })
+    }
+
     /// Returns the first format version whose servers all support the feature.
     pub fn get_format_version(self) -> u16 {
         match self {
             Self::SnapshotHolds => 4,
             Self::ClusterGeneration => 4,
+            Self::DefaultDurability => 4,
             Self::FixedSectorSize => 4,
             Self::SingleWriter => 4,
         }

@@ -16,7 +16,7 @@ pub mod root;
 pub mod snapshot_hold;
 pub mod working_set;
 
-pub use feature::Feature;
+pub use feature::{Feature, InactiveFeatureError};
 pub use ids::{
     AttachmentId, BLOCK_SIZE, BlockIndex, EntryNumber, Epoch, ExportToken, Generation, Location,
     LogId, ObjectId, RecordNumber, ReplicaId, SegmentId, SegmentPosition, SnapshotId, VolumeId,

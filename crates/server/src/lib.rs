@@ -6,7 +6,6 @@ mod config;
 mod connection;
 mod connection_slots;
 mod distribution;
-mod durability;
 mod edit_router;
 pub mod events;
 mod export;

@@ -6,13 +6,13 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, Page, PageRequest, VolumeSummary};
 use snapdisk_catalog::{list_index_page, read_listed_manifest};
+use snapdisk_cluster::durability::encode_durability;
 use snapdisk_cluster::{Cluster, Node, ServerRequest};
 use snapdisk_format::catalog::IndexEntry;
 use snapdisk_records::ObjectError;
 use tokio::sync::Semaphore;
 
 use crate::distribution::RequestDistributor;
-use crate::durability::encode_durability;
 
 /// For all listings of one server. It is below the store client's limit for metadata reads, so that
 /// failure detection and the opening of volumes do not queue behind a listing.

@@ -261,6 +261,7 @@ fn create_node_config(config: &ServerConfig) -> NodeConfig {
             schedule: config.maintenance.schedule,
             attachment_timeout: config.engine.attachment_timeout,
             revoked_credentials: config.revoked_credentials.clone(),
+            default_durability: Default::default(),
         },
         identity_timeout: config.connections.handshake_timeout,
         engine: config.engine.clone(),

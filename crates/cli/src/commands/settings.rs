@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use snapdisk_api::{ClusterSettings, UpdateSettingsRequest};
+use snapdisk_api::{ClusterSettings, DurabilityClass, UpdateSettingsRequest};
 
 use crate::client::ClientOptions;
 use crate::output::format_fields;
@@ -32,6 +32,9 @@ pub struct SetArguments {
     /// The absence of a gateway after which its attachment expires
     #[arg(long, value_name = "DURATION", value_parser = parse_whole_seconds)]
     attachment_timeout: Option<u64>,
+    /// The class of volumes that are created or imported without --durability: store or replicated
+    #[arg(long, value_name = "CLASS")]
+    default_durability: Option<DurabilityClass>,
     /// Names of credentials to refuse
     #[arg(long, value_name = "NAME[,...]", value_delimiter = ',')]
     revoke: Vec<String>,
@@ -49,6 +52,7 @@ pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
                 snapshot_interval_seconds: arguments.snapshot_interval,
                 snapshot_retention_seconds: arguments.snapshot_retention,
                 attachment_timeout_seconds: arguments.attachment_timeout,
+                default_durability: arguments.default_durability,
                 revoke_credentials: arguments.revoke,
                 reinstate_credentials: arguments.reinstate,
             };
@@ -81,6 +85,7 @@ fn format_settings(settings: &ClusterSettings) -> String {
             format_seconds(settings.snapshot_retention_seconds) + retention_suffix,
         ),
         ("Attachment timeout", format_seconds(settings.attachment_timeout_seconds)),
+        ("Default durability", settings.default_durability.to_string()),
         ("Revoked credentials", if revoked.is_empty() { "-".into() } else { revoked.join(", ") }),
     ])
 }

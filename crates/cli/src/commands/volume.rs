@@ -32,7 +32,7 @@ pub enum Command {
         /// The logical block size of its kernel devices: 512 or 4096 [default: 4096 if that divides --size]
         #[arg(long, value_name = "SIZE", value_parser = parse_sector_size)]
         sector_size: Option<SectorSize>,
-        /// Where a flush saves: store (the object store) or replicated (three servers' disks) [default: store]
+        /// Where a flush saves: store (the object store) or replicated (three servers' disks) [default: the cluster's setting, at first store]
         #[arg(long, value_name = "CLASS")]
         durability: Option<DurabilityClass>,
     },

@@ -12,10 +12,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use snapdisk_api::{
-    ApiError, ClusterSettings, ErrorCode, MutationError, RequestId, UpdateSettingsRequest,
-    validate_name,
+    ApiError, ClusterSettings, DurabilityClass, ErrorCode, MutationError, RequestId,
+    UpdateSettingsRequest, validate_name,
 };
 use snapdisk_catalog::schedule::{DEFAULT_SCHEDULE, validate_schedule};
+use snapdisk_format::Feature;
 use snapdisk_format::cluster::{ClusterRecord, Settings, SettingsSource};
 use snapdisk_format::manifest::Schedule;
 use snapdisk_format::request::SETTINGS_SCOPE;
@@ -24,6 +25,7 @@ use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 use snapdisk_volume::EngineConfig;
 
+use crate::durability::{decode_durability, encode_durability};
 use crate::error::JoinError;
 use crate::node::Node;
 use crate::settings::record::ClusterRecordCache;
@@ -40,6 +42,7 @@ fn get_default_settings() -> Settings {
         schedule: DEFAULT_SCHEDULE,
         attachment_timeout: EngineConfig::default().attachment_timeout,
         revoked_credentials: BTreeSet::new(),
+        default_durability: Default::default(),
     }
 }
 
@@ -66,7 +69,10 @@ pub(crate) async fn open_cluster_record(
             "the retention is unknown; no snapshot expires by the cluster's schedule until \
              `snapdisk settings set --snapshot-retention`"
         );
-    } else if settings != *configured && *configured != get_default_settings() {
+    } else if settings
+        != (Settings { default_durability: settings.default_durability, ..configured.clone() })
+        && *configured != get_default_settings()
+    {
         tracing::warn!(
             ?configured,
             effective = ?settings,
@@ -115,8 +121,12 @@ fn merge_settings(record: &mut ClusterRecord, configured: &Settings) {
     }
 }
 
-fn apply_request(settings: &mut Settings, request: &UpdateSettingsRequest) -> Result<(), ApiError> {
-    let Settings { schedule, attachment_timeout, revoked_credentials } = settings;
+fn apply_request(
+    record: &mut ClusterRecord,
+    request: &UpdateSettingsRequest,
+) -> Result<(), ApiError> {
+    let Settings { schedule, attachment_timeout, revoked_credentials, default_durability } =
+        &mut record.settings;
     let check_range = |name, seconds: Option<u64>, min, max| match seconds {
         Some(seconds) if !(min..=max).contains(&seconds) => {
             let message = format!("{name} is {seconds}; expected {min} to {max}");
@@ -144,6 +154,12 @@ fn apply_request(settings: &mut Settings, request: &UpdateSettingsRequest) -> Re
         let message = format!("at most {MAX_REVOKED_COUNT} credentials can be revoked");
         return Err(ApiError::new(ErrorCode::LimitExceeded, message));
     }
+    if let Some(class) = request.default_durability {
+        Feature::DefaultDurability
+            .require_version(record.format_version, "a default durability")
+            .map_err(|error| ApiError::new(ErrorCode::FailedPrecondition, error.to_string()))?;
+        *default_durability = decode_durability(class);
+    }
     Ok(())
 }
 
@@ -156,6 +172,7 @@ fn describe_settings(
         is_expiry_suspended: settings_source.is_retention_unknown(),
         attachment_timeout_seconds: settings.attachment_timeout.as_secs(),
         revoked_credentials: settings.revoked_credentials.into_iter().collect(),
+        default_durability: encode_durability(settings.default_durability),
     }
 }
 
@@ -182,7 +199,7 @@ impl SettingsManager {
     ) -> Result<ClusterSettings, ApiError> {
         let edit = |record: &mut ClusterRecord| {
             if !record.request_ids.contains(&request_id.0) {
-                apply_request(&mut record.settings, &request)?;
+                apply_request(record, &request)?;
                 if request.snapshot_retention_seconds.is_some()
                     || !record.settings_source.is_retention_unknown()
                 {
@@ -234,6 +251,11 @@ impl SettingsManager {
     /// Returns the schedule of the volumes that have none of their own.
     pub fn get_cluster_schedule(&self) -> Schedule {
         self.cluster_record.get_latest().settings.schedule
+    }
+
+    /// Returns the class of a new volume whose request names none.
+    pub fn get_default_durability(&self) -> DurabilityClass {
+        encode_durability(self.cluster_record.get_latest().settings.default_durability)
     }
 
     /// Returns whether snapshots may expire by [`Self::get_cluster_schedule`].

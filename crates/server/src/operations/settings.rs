@@ -4,11 +4,11 @@ use snapdisk_api::{
     ApiError, DurabilityClass, ErrorCode, RequestId, UpdateVolumeRequest, VolumeInfo,
 };
 use snapdisk_catalog::{NewVolume, UserEdit, VolumeSettings};
+use snapdisk_cluster::durability::decode_durability;
 use snapdisk_format::Feature;
 use snapdisk_format::manifest::{SectorSize, SectorSizeRecord};
 
 use super::VolumeOperations;
-use crate::durability::decode_durability;
 
 /// Lower limits could make a gateway's queue outlast its default stall timeout.
 const MIN_IOPS_LIMIT: u64 = 50;
@@ -82,16 +82,9 @@ impl VolumeOperations {
                 // Another server may have seen the activation, and executed an earlier attempt.
                 self.cluster_settings.get_settings().await?;
             }
-            if store.is_feature_active(feature) {
-                return Ok(());
-            }
-            let message = format!(
-                "{description} needs format version {}, but version {} is active; \
-                 `snapdisk status` names the servers to upgrade",
-                feature.get_format_version(),
-                store.get_format_version()
-            );
-            Err(ApiError::new(ErrorCode::FailedPrecondition, message))
+            feature
+                .require_version(store.get_format_version(), description)
+                .map_err(|error| ApiError::new(ErrorCode::FailedPrecondition, error.to_string()))
         };
         self.creator.run_attempt(&self.edit_router, request_id, name, check).await
     }

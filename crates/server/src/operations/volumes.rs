@@ -7,13 +7,13 @@ use snapdisk_api::{
     SnapshotSchedule, VolumeInfo,
 };
 use snapdisk_catalog::{self as catalog, Precondition, UnsavedWrites, UserEdit};
+use snapdisk_cluster::durability::encode_durability;
 use snapdisk_format::manifest::{Manifest, RequestResult, Schedule, SectorSize, SectorSizeRecord};
 use snapdisk_records::read_manifest;
 
 use super::VolumeOperations;
 use super::settings::{decode_sector_size, define_new_volume};
 use super::snapshots::require_snapshot;
-use crate::durability::encode_durability;
 use crate::export_uri::format_export_uri;
 
 impl VolumeOperations {
@@ -36,7 +36,9 @@ impl VolumeOperations {
         let default_sector_size = (!is_temporary)
             .then(|| SectorSizeRecord::new(SectorSize::get_default(*size_bytes), false));
         let sector_size = decode_sector_size(*sector_size_bytes)?.or(default_sector_size);
-        let mut volume = define_new_volume(name, *durability);
+        let durability =
+            durability.unwrap_or_else(|| self.cluster_settings.get_default_durability());
+        let mut volume = define_new_volume(name, Some(durability));
         volume.is_temporary = is_temporary;
         volume.settings.sector_size = sector_size;
         let attempt = || self.creator.create_volume(request_id, volume, *size_bytes);

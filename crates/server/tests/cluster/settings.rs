@@ -1,7 +1,10 @@
 //! The settings that live in the bucket.
 
 use bytes::Bytes;
-use snapdisk_api::{ApiError, ClusterSettings, ErrorCode, RequestId, UpdateSettingsRequest};
+use snapdisk_api::{
+    ApiError, ClusterSettings, CreateVolumeRequest, DurabilityClass, ErrorCode, ForkVolumeRequest,
+    RequestId, UpdateSettingsRequest,
+};
 use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, SETTINGS_COPY_KEY};
@@ -9,7 +12,7 @@ use snapdisk_format::manifest::Schedule;
 use snapdisk_server::{Server, ServerConfig};
 use snapdisk_store::{PutCondition, StoreBackend};
 
-use crate::harness::{Cluster, Node, run_configured_cluster, run_seed};
+use crate::harness::{Cluster, Node, VOLUME_BYTES, run_configured_cluster, run_seed};
 
 pub const LONG_RETENTION_SECONDS: u64 = 3650;
 pub const SHORT_RETENTION_SERVER: usize = 2;
@@ -46,6 +49,15 @@ async fn update_settings(
 pub async fn set_retention(node: &Node, id: u64, seconds: u64) -> Result<(), ApiError> {
     let request =
         UpdateSettingsRequest { snapshot_retention_seconds: Some(seconds), ..Default::default() };
+    update_settings(node, id, request).await
+}
+
+pub async fn set_default_durability(
+    node: &Node,
+    id: u64,
+    class: DurabilityClass,
+) -> Result<(), ApiError> {
+    let request = UpdateSettingsRequest { default_durability: Some(class), ..Default::default() };
     update_settings(node, id, request).await
 }
 
@@ -257,4 +269,41 @@ fn repair_by_a_server_with_a_stale_record_keeps_a_confirmed_change() {
             assert_eq!(settings.snapshot_retention_seconds, 2 * LONG_RETENTION_SECONDS);
         });
     }
+}
+
+#[test]
+fn default_durability_applies_only_to_new_volumes_without_a_class() {
+    use DurabilityClass::{Replicated, Store};
+    run_seed(
+        0,
+        2,
+        1,
+        |_| {},
+        async |cluster| {
+            let create_volume = async |id: u64, durability| {
+                let request = CreateVolumeRequest {
+                    name: format!("v{id}"),
+                    size_bytes: VOLUME_BYTES,
+                    sector_size_bytes: None,
+                    durability,
+                };
+                let create = async move |server: Server| {
+                    server.volumes.create_volume(RequestId(id), request).await
+                };
+                cluster.nodes[1].call(create).await.unwrap().durability
+            };
+            assert_eq!(create_volume(1, None).await, Store);
+            set_default_durability(&cluster.nodes[0], 2, Replicated).await.unwrap();
+            cluster.sleep(10.0).await;
+            assert_eq!(create_volume(3, None).await, Replicated);
+            assert_eq!(create_volume(4, Some(Store)).await, Store);
+            let request =
+                ForkVolumeRequest { name: "fork".to_owned(), snapshot: None, durability: None };
+            let fork = async move |server: Server| {
+                server.volumes.fork_volume(RequestId(5), "v1", request).await
+            };
+            assert_eq!(cluster.nodes[1].call(fork).await.unwrap().durability, Store);
+            assert_eq!(get_settings(&cluster.nodes[1]).await.default_durability, Replicated);
+        },
+    );
 }

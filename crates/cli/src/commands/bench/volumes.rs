@@ -126,7 +126,8 @@ impl Volumes {
                             name,
                             size_bytes,
                             sector_size_bytes: None,
-                            durability,
+                            // The report names the class, so the cluster's default must not apply.
+                            durability: Some(durability.unwrap_or_default()),
                         })
                         .await
                 }

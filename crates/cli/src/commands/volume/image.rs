@@ -65,7 +65,7 @@ pub struct ImportArguments {
     /// Import the file's bytes although they look like a container, an archive or compressed data
     #[arg(long)]
     raw: bool,
-    /// store or replicated [default: store]
+    /// store or replicated [default: the cluster's setting, at first store]
     #[arg(long, value_name = "CLASS")]
     durability: Option<DurabilityClass>,
 }

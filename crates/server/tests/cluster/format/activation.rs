@@ -241,6 +241,17 @@ fn single_writer_setting_is_refused_until_the_activation() {
 }
 
 #[test]
+fn default_durability_is_refused_until_the_activation() {
+    run_configured_cluster(0, configure_server, async |cluster| {
+        let _old_server = start_old_server(cluster).await;
+        add_node(cluster, 0).await;
+        let class = snapdisk_api::DurabilityClass::Replicated;
+        let result = crate::settings::set_default_durability(&cluster.nodes[0], 1, class).await;
+        assert_eq!(result.unwrap_err().code, ErrorCode::FailedPrecondition);
+    });
+}
+
+#[test]
 fn unreachable_old_server_delays_the_activation_only_until_a_timeout() {
     run_configured_cluster(0, configure_server, async |cluster| {
         let old_server = start_old_server(cluster).await;

@@ -3,14 +3,14 @@
 use snapdisk_api::DurabilityClass;
 use snapdisk_format::manifest::Durability;
 
-pub(crate) fn decode_durability(class: DurabilityClass) -> Durability {
+pub fn decode_durability(class: DurabilityClass) -> Durability {
     match class {
         DurabilityClass::Store => Durability::Store,
         DurabilityClass::Replicated => Durability::Replicated,
     }
 }
 
-pub(crate) fn encode_durability(durability: Durability) -> DurabilityClass {
+pub fn encode_durability(durability: Durability) -> DurabilityClass {
     match durability {
         Durability::Store => DurabilityClass::Store,
         Durability::Replicated => DurabilityClass::Replicated,
