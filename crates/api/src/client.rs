@@ -33,6 +33,12 @@ impl Client {
         self.send_query(Method::GET, &get_volume_path(name, "")?, &()).await
     }
 
+    /// Unlike [`Self::get_volume`], it sends no LIST to the object store.
+    pub async fn get_volume_without_space(&self, name: &str) -> Result<VolumeInfo> {
+        let request = GetVolumeRequest { without_space: true };
+        self.send_query(Method::GET, &get_volume_path(name, "")?, &request).await
+    }
+
     pub async fn resize_volume(
         &self,
         name: &str,

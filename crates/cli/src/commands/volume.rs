@@ -153,7 +153,7 @@ pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
         Command::Delete { name, with_snapshots, force } => {
             let request = DeleteVolumeRequest { with_snapshots, force };
             // The identifier keeps a late duplicate of the request from deleting the name's next volume.
-            let result = match client.get_volume(&name).await {
+            let result = match client.get_volume_without_space(&name).await {
                 Ok(volume) => client.delete_volume_with_id(&name, &volume.id, &request).await,
                 // The API does not show the identifier of a volume whose manifest is damaged.
                 Err(error) if error.code == ErrorCode::DataLoss => {
@@ -216,7 +216,7 @@ pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
 pub async fn run_detach(arguments: DetachArguments, options: &ClientOptions) -> Result<()> {
     let DetachArguments { name, force } = arguments;
     let client = options.create_client()?;
-    let message = match client.get_volume(&name).await?.attachment {
+    let message = match client.get_volume_without_space(&name).await?.attachment {
         Some(attachment) => {
             let request = DetachVolumeRequest { attachment_id: attachment.id, force };
             client.detach_volume(&name, &request).await?;

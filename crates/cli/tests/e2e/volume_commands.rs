@@ -43,6 +43,17 @@ async fn creates_lists_resizes_and_deletes_volumes() {
 }
 
 #[tokio::test]
+async fn volume_is_deleted_while_listings_fail() {
+    let cluster = Cluster::start(1).await;
+    cluster.create_volume("work", 1 << 30).await;
+    cluster.set_store_faults(json!({ "is_unavailable": true, "operations": ["LIST"] })).await;
+    cluster.run_cli("detach work").await.expect_success();
+    cluster.run_cli("volume delete work").await.expect_success();
+    cluster.set_store_faults(json!({})).await;
+    assert!(list_names(&cluster.run_cli_json("volume list").await).is_empty());
+}
+
+#[tokio::test]
 async fn errors_name_the_cause_and_the_value() {
     let cluster = Cluster::start(1).await;
     cluster.create_volume("work", 1 << 30).await;

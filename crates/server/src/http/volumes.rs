@@ -7,9 +7,9 @@ use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::{Extension, Json};
 use snapdisk_api::{
     Access, ApiError, CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest, ErrorCode,
-    ForkVolumeRequest, Grant, MoveVolumeRequest, MoveVolumeResponse, Page, PageRequest, RequestId,
-    ResetExportRequest, ResizeVolumeRequest, RestoreVolumeRequest, RestoreVolumeResponse,
-    UpdateVolumeRequest, VOLUME_ID_HEADER, VolumeInfo, VolumeSummary,
+    ForkVolumeRequest, GetVolumeRequest, Grant, MoveVolumeRequest, MoveVolumeResponse, Page,
+    PageRequest, RequestId, ResetExportRequest, ResizeVolumeRequest, RestoreVolumeRequest,
+    RestoreVolumeResponse, UpdateVolumeRequest, VOLUME_ID_HEADER, VolumeInfo, VolumeSummary,
 };
 use snapdisk_format::VolumeId;
 use snapdisk_security::ServerCredentials;
@@ -70,15 +70,24 @@ async fn list_volumes(
 }
 
 /// Show a volume
-#[utoipa::path(get, path = "/v1/volumes/{name}", responses((status = 200, body = VolumeInfo)))]
+#[utoipa::path(
+    get,
+    path = "/v1/volumes/{name}",
+    params(GetVolumeRequest),
+    responses((status = 200, body = VolumeInfo))
+)]
 async fn get_volume(
     State(server): State<Server>,
     Extension(grant): Extension<Grant>,
     Extension(credentials): Extension<Option<Arc<ServerCredentials>>>,
     Path(name): Path<String>,
+    Query(request): Query<GetVolumeRequest>,
 ) -> HttpResult<Json<VolumeInfo>> {
     grant.authorize_volume(Access::Read, &name)?;
-    let mut volume = server.volumes.get_volume(&name).await?;
+    let mut volume = match request.without_space {
+        true => server.volumes.get_volume_without_space(&name).await?,
+        false => server.volumes.get_volume(&name).await?,
+    };
     // The identifier is what proves that an attachment is a gateway's own.
     if let Some((attachment, credentials)) = volume.attachment.as_mut().zip(credentials)
         && !grant.permits(Access::Write, &name)

@@ -9,7 +9,7 @@ use snapdisk_api::{
 use snapdisk_catalog::{self as catalog, Precondition, UnsavedWrites, UserEdit};
 use snapdisk_cluster::durability::encode_durability;
 use snapdisk_format::manifest::{Manifest, RequestResult, Schedule, SectorSize, SectorSizeRecord};
-use snapdisk_records::read_manifest;
+use snapdisk_records::{Versioned, read_manifest};
 
 use super::VolumeOperations;
 use super::settings::{decode_sector_size, define_new_volume};
@@ -78,11 +78,22 @@ impl VolumeOperations {
 
     /// A volume whose map is damaged is shown without its space.
     pub async fn get_volume(&self, name: &str) -> Result<VolumeInfo, ApiError> {
+        let manifest = self.find_current_manifest(name).await?;
+        Ok(self.describe_volume_with_space(&manifest).await)
+    }
+
+    pub async fn get_volume_without_space(&self, name: &str) -> Result<VolumeInfo, ApiError> {
+        let manifest = self.find_current_manifest(name).await?;
+        Ok(self.describe_volume(&manifest, manifest.get_current_result()).await)
+    }
+
+    /// Replaces an owner that has left the cluster before it returns the manifest.
+    async fn find_current_manifest(&self, name: &str) -> Result<Versioned<Manifest>, ApiError> {
         let mut manifest = catalog::find_volume(&self.node.store, name).await?;
         if self.volume_router.replace_departed_owner(&manifest).await {
             manifest = catalog::find_volume(&self.node.store, name).await?;
         }
-        Ok(self.describe_volume_with_space(&manifest).await)
+        Ok(manifest)
     }
 
     pub(super) async fn describe_volume_with_space(&self, manifest: &Manifest) -> VolumeInfo {
