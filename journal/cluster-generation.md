@@ -29,8 +29,20 @@ Refusing in the first case too was rejected. It would add a step to every docume
 The probe for stores whose modification times change by themselves is gone, since only emulators before format version 3 needed it. `store/lineage` stays: it
 refuses a mix of buckets from different copies, which a generation in one bucket cannot detect.
 
-**Limits.** An image of the store's disk is still undetected if the first server has no later cache directory. If the record is lost, only a server that has kept its
-cache directory knows the generation to continue with.
+## A lost record
+
+At first the generation was only in `cluster/copy`. If that was lost, the code for the original reset the generation to zero. An independent test, by a model, showed that the
+original's tokens and bare names were then accepted again, and the current tokens refused. If the marker was lost too, that happened without any confirmation.
+
+| Option | Result |
+|---|---|
+| Derive the tokens with a hash, which cannot be inverted | Rejected. A manifest that has had no commit since the restore still holds the original's token. |
+| Offer the code for the original only to a server with a cache directory | Rejected. That directory can be older than the restore. |
+| Put the generation in the marker | Rejected. The keys share a prefix, so one mistaken deletion removes both. |
+| **Keep a second record, `cluster/generation`** | Chosen. Each start saves it before it serves, and running servers repair it. A bucket that was never copied has none. |
+
+**Limits.** An image of the store's disk is still undetected if the first server has no later cache directory. If the record and `cluster/generation` are both lost, only a
+server that has kept its cache directory knows the generation to continue with.
 
 **Tests.** The end-to-end `bucket_copies`. The simulated store now has modification times. Its restores are disk images, complete copies, or copies without the marker or its
 record, and `cluster-generation.toml` has the mutations.

@@ -5,6 +5,7 @@
 //! An image of the store's disk repeats the times too, so a server also keeps its [`CopyPosition`].
 
 mod detection;
+mod generation_record;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,14 +13,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use snapdisk_format::cluster::{COPY_RECORD_KEY, CopyPosition, CopyRecord, get_copy_marker_key};
-use snapdisk_format::envelope::Record;
+use snapdisk_format::cluster::{COPY_RECORD_KEY, CopyPosition, CopyRecord, GENERATION_RECORD_KEY, get_copy_marker_key};
 use snapdisk_format::{Feature, Generation, LogId, keys};
 use snapdisk_records::{ObjectError, SwapOutcome, swap_record};
 use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_store::{ETag, Store, raise_layout_version, read_store_id};
 
 use self::detection::{MarkerState, find_copy_evidence, has_running_member};
+use self::generation_record::{read_copy_record, save_generation_record};
 use crate::config::ClusterConfig;
 use crate::error::JoinError;
 use crate::membership::Membership;
@@ -54,6 +55,7 @@ impl BucketCopy {
         while store.has_modification_times() && !copy.attempt_start(config, has_credentials).await?
         {
         }
+        save_generation_record(store).await?;
         Ok(copy)
     }
 
@@ -66,12 +68,18 @@ impl BucketCopy {
         let Self { runtime, store, .. } = self;
         let store_id = read_store_id(store).await?;
         let mut state = self.read_marker_state().await?;
+        if !state.is_record_intact
+            && let (Some(saved), _) = read_copy_record(store, GENERATION_RECORD_KEY).await?
+        {
+            runtime.mark_coverage("cluster_generation_recovered");
+            state.record = saved;
+        }
         state.record.position.store_id = store_id;
         let Some(evidence) = find_copy_evidence(store, config, &state).await? else {
             return Ok(self.replace_marker(state).await?);
         };
         if has_running_member(runtime, store).await? {
-            // Only the running member knows the generation of a lost record, and it restores that.
+            // The running member has the latest version of a lost record, and it restores that.
             return Ok(state.is_record_intact && self.replace_marker(state).await?);
         }
         // A server that has replaced the record has also deleted the marker.
@@ -92,7 +100,11 @@ impl BucketCopy {
             state.record.has_unknown_clients = true;
             state.record.copied_logs = list_logs(store).await?;
         } else if let Some(known) = evidence.later_position {
-            state.record.position = known;
+            // A cache directory can be older than the generation, so the bucket's position has priority.
+            let position = &mut state.record.position;
+            if position.copy_id == 0 || position.copy_id == known.copy_id {
+                *position = known;
+            }
         }
         Ok(self.replace_marker(state).await?)
     }
@@ -120,7 +132,7 @@ impl BucketCopy {
         loop {
             let MarkerState { record, etag, .. } = self.read_record().await?;
             if !record.has_unknown_clients {
-                return Ok(());
+                return save_generation_record(&self.store).await;
             }
             self.swap_copy_record(etag, CopyRecord { has_unknown_clients: false, ..record })
                 .await?;
@@ -145,6 +157,7 @@ impl BucketCopy {
     /// changed under a running server, or the next start would take the bucket for a copy.
     pub(crate) async fn refresh_marker(&self, node: &Node) {
         let refresh = async {
+            save_generation_record(&self.store).await?;
             let mut state = self.read_marker_state().await?;
             if node.get_latest_engine().get_lease_start().is_none() {
                 Ok(false)
@@ -181,10 +194,7 @@ impl BucketCopy {
 
     /// Does not read the marker. This server's last version stands for a missing or damaged record.
     async fn read_record(&self) -> Result<MarkerState, ObjectError> {
-        let key = COPY_RECORD_KEY;
-        let decoded = self.store.get_decoded(key, |bytes| CopyRecord::decode(key, bytes)).await?;
-        let (stored, etag) =
-            decoded.map(|it| (it.value.ok(), Some(it.object.etag))).unwrap_or_default();
+        let (stored, etag) = read_copy_record(&self.store, COPY_RECORD_KEY).await?;
         stored.iter().for_each(|stored| self.adopt_record(stored));
         let is_record_intact = stored.is_some();
         let record = stored.unwrap_or_else(|| self.record.lock().clone());

@@ -84,6 +84,8 @@ impl SettingsSource {
 }
 
 pub const COPY_RECORD_KEY: &str = "cluster/copy";
+/// Holds a recent [`CopyRecord`] once the generation is not zero, which replaces a lost one.
+pub const GENERATION_RECORD_KEY: &str = "cluster/generation";
 
 /// Distinguishes a bucket from its copies, whose objects have later modification times.
 /// Replaced only by compare-and-swap.

@@ -445,3 +445,25 @@ async fn rewrite_of_the_marker_before_the_loss_of_a_cache_directory_is_no_copy()
     confirm_start(&mut cluster.servers[0], "clients with --store-confirmation ", &[]).await;
     run_qemu_io(&uri, &["write -P 1 0 4k"]).await.expect_success();
 }
+
+#[tokio::test]
+async fn loss_of_the_copy_record_keeps_the_generation_and_the_pending_resets() {
+    for is_marker_lost in [false, true] {
+        let mut cluster = start_cluster().await;
+        let original_uri = cluster.create_volume("work", 1 << 20).await.uri;
+        restart_cluster(&mut cluster, true).await;
+        let uri = cluster.create_client().get_volume("work").await.unwrap().uri;
+        stop_servers(&mut cluster).await;
+        let mut lost_keys = vec![COPY_RECORD_KEY.to_owned()];
+        if is_marker_lost {
+            lost_keys.extend(read_objects(&cluster, MARKER_PREFIX).await.into_iter().map(|it| it.0));
+        }
+        connect_to_store(&cluster).delete(&lost_keys).await.unwrap();
+        cluster.servers[0].wipe();
+        confirm_start(&mut cluster.servers[0], "clients with --store-confirmation ", &[]).await;
+        run_qemu_io(&original_uri, &["read 0 4k"]).await.expect_failure("token");
+        let bare_uri = cluster.servers[0].get_uri("work");
+        run_qemu_io(&bare_uri, &["read 0 4k"]).await.expect_failure("reset-export");
+        run_qemu_io(&uri, &["read 0 4k"]).await.expect_success();
+    }
+}

@@ -55,7 +55,7 @@ pub(super) async fn find_copy_evidence(
     let mut code = record.marker_id ^ time.unwrap_or(0) as u64;
     let ambiguity = if !is_record_intact {
         let markers = store.list_all(COPY_MARKER_PREFIX, None).await?;
-        if markers.is_empty() && later_position.is_none() && state.etag.is_none() {
+        if markers.is_empty() && later_position.is_none() && state.etag.is_none() && copy_id == 0 {
             return Ok(None);
         }
         for marker in markers {

@@ -110,9 +110,16 @@ impl Workload {
         let generation = get_generation().await;
         cluster.nodes.iter().for_each(|node| cluster.crash_server(node, CrashKind::Kill));
         cluster.copy_knowledge.lock().is_copy = Some(false);
-        self.run_without_servers(async { cluster.store.rewrite_objects() }).await;
+        self.run_without_servers(async {
+            cluster.store.rewrite_objects();
+            if self.random.draw_bool(0.5) {
+                let keys = [COPY_RECORD_KEY.to_owned()];
+                cluster.store.delete(&keys).await.expect("a memory store has no faults");
+            }
+        })
+        .await;
         cluster.copy_knowledge.lock().is_copy = None;
-        assert_eq!(get_generation().await, generation, "a rewritten bucket was taken for a copy");
+        assert_eq!(get_generation().await, generation, "the original bucket has changed its generation");
     }
 
     pub(super) async fn run_without_servers<T>(&self, action: impl Future<Output = T>) -> T {
