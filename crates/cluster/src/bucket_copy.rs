@@ -13,7 +13,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use snapdisk_format::cluster::{COPY_RECORD_KEY, CopyPosition, CopyRecord, GENERATION_RECORD_KEY, get_copy_marker_key};
+use snapdisk_format::cluster::{
+    COPY_RECORD_KEY, CopyPosition, CopyRecord, GENERATION_RECORD_KEY, get_copy_marker_key,
+};
 use snapdisk_format::{Feature, Generation, LogId, keys};
 use snapdisk_records::{ObjectError, SwapOutcome, swap_record};
 use snapdisk_runtime::{Instant, Runtime};

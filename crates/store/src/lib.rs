@@ -34,6 +34,6 @@ pub use s3::{
     connect_shards_with_variables, parse_locations,
 };
 pub use startup::{
-    Shard, StartupError, StartupFailure, open_backend, raise_layout_version, read_layout_version,
-    read_store_id,
+    Shard, StartupError, StartupFailure, has_key_write_limit, open_backend, raise_layout_version,
+    read_layout_version, read_store_id,
 };

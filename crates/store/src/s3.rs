@@ -2,6 +2,7 @@
 
 mod client;
 mod credentials;
+mod dns_cache;
 mod errors;
 mod location;
 mod paced_body;
@@ -15,11 +16,13 @@ mod validation;
 use std::sync::Arc;
 
 use object_store::aws::{AmazonS3Builder, AwsCredentialProvider, Checksum};
+use object_store::client::DnsResolver;
 use object_store::{ClientOptions, RetryConfig};
 use serde::{Deserialize, Serialize};
 use url::{Host, Url};
 
-use self::client::S3Store;
+use self::client::{Client, S3Store};
+use self::dns_cache::{CachingResolver, SystemResolver};
 pub use self::location::{StoreLocation, parse_locations};
 use self::refresh::RefreshingProvider;
 use self::response_date::ResponseDate;
@@ -87,6 +90,14 @@ pub fn connect_shards_with_variables(
     config: &S3Config,
     get_variable: impl Fn(&str) -> Option<String>,
 ) -> Result<Vec<Shard>, ConfigError> {
+    connect_shards_with_resolver(config, get_variable, Arc::new(SystemResolver))
+}
+
+fn connect_shards_with_resolver(
+    config: &S3Config,
+    get_variable: impl Fn(&str) -> Option<String>,
+    resolver: Arc<dyn DnsResolver>,
+) -> Result<Vec<Shard>, ConfigError> {
     let get_variable = |name: &str| {
         get_variable(name).map(|value| value.trim().to_owned()).filter(|value| !value.is_empty())
     };
@@ -98,17 +109,16 @@ pub fn connect_shards_with_variables(
         return Err(ConfigError::InvalidRegion(region));
     }
     // `Store` retries and sets timeouts, where the simulator covers it.
-    let mut builder = AmazonS3Builder::new()
+    let builder = AmazonS3Builder::new()
+        .with_unsigned_payload(!config.is_payload_signed)
         .with_region(region)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
         .with_client_options(
             ClientOptions::new()
                 .with_timeout_disabled()
+                .with_dns_resolver(Arc::new(CachingResolver::new(resolver)))
                 .with_pool_idle_timeout(paced_body::POOL_IDLE_TIMEOUT),
         );
-    if !config.is_payload_signed {
-        builder = builder.with_unsigned_payload(true).with_checksum_algorithm(Checksum::CRC64NVME);
-    }
     let builder =
         credentials::add_credentials(builder, &get_variable, config.is_instance_role_enabled)?;
     let default_endpoint =
@@ -131,13 +141,19 @@ pub fn connect_shards_with_variables(
                 shared_credentials.insert(Arc::new(provider) as AwsCredentialProvider)
             }
         };
-        let date = Arc::new(ResponseDate::default());
-        let builder = builder
-            .with_credentials(Arc::clone(credentials))
-            .with_http_connector(ValidatingConnector(date.clone()));
-        let build_client = || builder.clone().build().map_err(ConfigError::Client);
         let name = location.to_string();
-        Ok(Shard { name, backend: Arc::new(S3Store::new(build_client, location.prefix, date)?) })
+        let date = Arc::new(ResponseDate::default());
+        let builder = builder.with_credentials(Arc::clone(credentials));
+        let build_client = || {
+            let mut builder = builder.clone().with_http_connector(ValidatingConnector::new(&date));
+            let without_checksum = builder.clone().build()?;
+            if !config.is_payload_signed {
+                builder = builder.with_checksum_algorithm(Checksum::CRC64NVME);
+            }
+            Ok(Client { with_checksum: builder.build()?, without_checksum })
+        };
+        let store = S3Store::new(build_client, location.prefix, date.clone());
+        Ok(Shard { name, backend: Arc::new(store.map_err(ConfigError::Client)?) })
     };
     config.locations.iter().map(connect_shard).collect()
 }

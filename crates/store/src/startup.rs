@@ -1,10 +1,12 @@
 //! The checks that a server runs before it uses a store.
 
+mod key_write_limit;
 mod layout;
 mod lineage;
 pub(crate) mod probe;
 mod records;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,9 +15,12 @@ use snapdisk_format::DecodeError;
 use snapdisk_runtime::Runtime;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub use self::key_write_limit::has_key_write_limit;
 pub use self::layout::{raise_layout_version, read_layout_version, read_store_id};
 use crate::sharded::ShardedStore;
-use crate::{CountingStore, RequestError, Store, StoreBackend, StoreConfig, StoreError};
+use crate::{CountingStore, Store, StoreBackend, StoreConfig, StoreError};
+
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// One of the buckets or prefixes that hold a cluster's objects.
 #[derive(Clone)]
@@ -42,8 +47,6 @@ pub enum StartupError {
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartupFailure {
-    #[error("no successful response within {timeout:?}{}", describe_last_error(.last_error))]
-    TimedOut { timeout: Duration, last_error: Option<RequestError> },
     #[error(transparent)]
     Request(#[from] StoreError),
     #[error("it is unsafe to use, because {0}")]
@@ -67,24 +70,18 @@ pub enum StartupFailure {
     LayoutMismatch { recorded: String, configured: String },
 }
 
-fn describe_last_error(error: &Option<RequestError>) -> String {
-    error.as_ref().map(|error| format!("; last error: {error}")).unwrap_or_default()
-}
-
 /// Tests that each shard enforces conditions and is consistent, records or verifies the layout,
-/// and returns the shards as one store. Each of these steps fails after `timeout`.
+/// and returns the shards as one store. It waits for the end of an outage, but fails at the first rejection.
 /// `confirmation` is the code that a [`StartupError::MixedShards`] has stated.
 pub async fn open_backend(
     runtime: &Runtime,
     shards: Vec<Shard>,
-    timeout: Duration,
     confirmation: Option<&str>,
 ) -> Result<Arc<CountingStore>, StartupError> {
     if shards.is_empty() {
         return Err(StartupError::NoShards);
     }
-    let clients: Vec<_> =
-        shards.iter().map(|shard| ShardClient::new(runtime, shard, timeout)).collect();
+    let clients: Vec<_> = shards.iter().map(|shard| ShardClient::new(runtime, shard)).collect();
     let probes = (clients.iter().zip(&shards))
         .map(|(client, shard)| client.run_step(probe::test_store(client, &shard.backend)));
     let (_, states) = try_join(try_join_all(probes), layout::read_states(&clients)).await?;
@@ -105,16 +102,15 @@ struct ShardClient {
     runtime: Runtime,
     store: Store,
     counters: Arc<CountingStore>,
-    timeout: Duration,
 }
 
 impl ShardClient {
-    fn new(runtime: &Runtime, shard: &Shard, timeout: Duration) -> Self {
+    fn new(runtime: &Runtime, shard: &Shard) -> Self {
         let counters = Arc::new(CountingStore::new(shard.backend.clone()));
         // At start, a rejection almost always means a wrong configuration.
         let config = StoreConfig { rejection_timeout: None, ..StoreConfig::default() };
         let store = Store::new(runtime.clone(), counters.clone(), config);
-        Self { name: shard.name.clone(), runtime: runtime.clone(), store, counters, timeout }
+        Self { name: shard.name.clone(), runtime: runtime.clone(), store, counters }
     }
 
     fn describe_failure(&self, failure: StartupFailure) -> StartupError {
@@ -125,10 +121,13 @@ impl ShardClient {
         &self,
         step: impl Future<Output = Result<T, StartupFailure>>,
     ) -> Result<T, StartupError> {
-        let timeout = self.timeout;
-        let result = self.runtime.timeout(timeout, step).await.unwrap_or_else(|_| {
-            Err(StartupFailure::TimedOut { timeout, last_error: self.counters.get_last_error() })
-        });
-        result.map_err(|failure| self.describe_failure(failure))
+        let mut step = pin!(step);
+        loop {
+            if let Ok(result) = self.runtime.timeout(WARNING_INTERVAL, &mut step).await {
+                return result.map_err(|failure| self.describe_failure(failure));
+            }
+            let last_error = self.counters.get_last_error().map(|error| error.to_string());
+            tracing::warn!(store = self.name, last_error, "the start is waiting for the store");
+        }
     }
 }

@@ -456,7 +456,8 @@ async fn loss_of_the_copy_record_keeps_the_generation_and_the_pending_resets() {
         stop_servers(&mut cluster).await;
         let mut lost_keys = vec![COPY_RECORD_KEY.to_owned()];
         if is_marker_lost {
-            lost_keys.extend(read_objects(&cluster, MARKER_PREFIX).await.into_iter().map(|it| it.0));
+            lost_keys
+                .extend(read_objects(&cluster, MARKER_PREFIX).await.into_iter().map(|it| it.0));
         }
         connect_to_store(&cluster).delete(&lost_keys).await.unwrap();
         cluster.servers[0].wipe();

@@ -1,6 +1,7 @@
 //! The S3 client against `snapdisk store`, and against moto as an independent implementation.
 
 mod conformance;
+mod services;
 
 use std::cell::RefCell;
 use std::process::Command;
@@ -17,8 +18,8 @@ use snapdisk_store::{
 
 use self::conformance::check_conformance;
 use crate::harness::{
-    Cluster, ClusterOptions, HANG_TIMEOUT, PortRange, Process, connect_nbd, create_http_client,
-    run_qemu_io, wait_until,
+    Cluster, ClusterOptions, PortRange, Process, connect_nbd, create_http_client, run_qemu_io,
+    wait_until,
 };
 
 const SECRET_KEY: &str = "test-secret-key";
@@ -50,7 +51,7 @@ async fn start_emulator(is_store_on_disk: bool) -> (Cluster, Shard) {
 }
 
 async fn expect_start_failure(shard: Shard, expected_text: &str) {
-    let result = open_backend(&create_runtime(), vec![shard], HANG_TIMEOUT, None).await;
+    let result = open_backend(&create_runtime(), vec![shard], None).await;
     let message = result.map(drop).unwrap_err().to_string();
     assert!(message.contains(expected_text), "{message}");
 }

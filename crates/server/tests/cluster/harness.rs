@@ -166,7 +166,7 @@ async fn open_shards(
         return None;
     }
     let shards = shards.iter().map(|shard| Shard { name: String::new(), backend: shard.clone() });
-    Some(open_backend(runtime, shards.collect(), Duration::from_secs(300), None).await.unwrap())
+    Some(open_backend(runtime, shards.collect(), None).await.unwrap())
 }
 
 pub fn create_block(value: u64) -> Bytes {

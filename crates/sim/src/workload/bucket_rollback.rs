@@ -119,7 +119,11 @@ impl Workload {
         })
         .await;
         cluster.copy_knowledge.lock().is_copy = None;
-        assert_eq!(get_generation().await, generation, "the original bucket has changed its generation");
+        assert_eq!(
+            get_generation().await,
+            generation,
+            "the original bucket has changed its generation"
+        );
     }
 
     pub(super) async fn run_without_servers<T>(&self, action: impl Future<Output = T>) -> T {

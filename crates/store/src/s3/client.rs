@@ -24,7 +24,7 @@ use super::errors::convert_error;
 use super::paced_body::PacedBody;
 use super::response_date::ResponseDate;
 use super::staging_policy::{StagedUploadId, StagingPolicy, get_staging_attribute};
-use super::validation::check_object;
+use super::validation::{ContentMd5, check_object};
 use crate::backend::follow_continuation_tokens;
 use crate::request_class::RequestClass;
 use crate::{
@@ -36,18 +36,25 @@ use crate::{
 const MAX_PREALLOCATED_BYTES: u64 = 64 << 20;
 const DELETION_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Two configurations of the library's client, which share their connections.
+pub(super) struct Client {
+    pub with_checksum: AmazonS3,
+    /// For a PUT with `Content-MD5`, since Cloudflare R2 refuses a request with two checksums.
+    pub without_checksum: AmazonS3,
+}
+
 pub(super) struct S3Store {
-    client: AmazonS3,
+    client: Client,
     /// A connection is driven by the threads that opened it, which may be background threads. So
     /// log entries have their own connections.
-    log_client: AmazonS3,
+    log_client: Client,
     /// Those of the thread that renews the lease.
-    renewal_client: AmazonS3,
+    renewal_client: Client,
     /// Those of the entries that the auxiliary thread sends.
-    auxiliary_client: AmazonS3,
+    auxiliary_client: Client,
     /// And segments and background threads have theirs, so that the request threads never send a
     /// segment, and a client's read never waits for a background thread.
-    background_client: AmazonS3,
+    background_client: Client,
     /// The runtime of the request threads.
     request_runtime: Option<runtime::Id>,
     /// Empty, or ends with a slash.
@@ -60,7 +67,7 @@ pub(super) struct S3Store {
 
 impl S3Store {
     pub(super) fn new<E>(
-        build_client: impl Fn() -> Result<AmazonS3, E>,
+        build_client: impl Fn() -> Result<Client, E>,
         root_prefix: String,
         date: Arc<ResponseDate>,
     ) -> Result<Self, E> {
@@ -119,7 +126,11 @@ impl S3Store {
                 &self.log_client
             }
             RequestClass::SegmentWrite => &self.background_client,
-            _ => self.select_client(),
+            _ => self.select_thread_client(),
+        };
+        let client = match extensions.get::<ContentMd5>() {
+            Some(_) => &client.without_checksum,
+            None => &client.with_checksum,
         };
         let mut options = PutOptions { extensions, ..mode.into() };
         let staged_id = options.extensions.remove().map(|StagedUploadId(id)| id);
@@ -213,6 +224,10 @@ impl S3Store {
     }
 
     fn select_client(&self) -> &AmazonS3 {
+        &self.select_thread_client().with_checksum
+    }
+
+    fn select_thread_client(&self) -> &Client {
         match get_runtime_id() == self.request_runtime {
             true => &self.client,
             false if is_renewal_thread() => &self.renewal_client,

@@ -1,16 +1,19 @@
 //! Sends the requests that have a [`PacedBody`], since the library's request body cannot be a stream.
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-    ReqwestConnector,
+    DnsResolver, HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
+    HttpService, ReqwestConnector,
 };
 use object_store::{ClientConfigKey, ClientOptions};
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use tokio::sync::OnceCell;
 
 use crate::UploadPacer;
@@ -32,6 +35,18 @@ struct PacingService {
     /// Created on first use, since each client loads the system's certificates.
     paced_client: OnceCell<reqwest::Client>,
     is_proxy_disabled: bool,
+    resolver: Option<Arc<dyn DnsResolver>>,
+}
+
+struct ResolverAdapter(Arc<dyn DnsResolver>);
+
+impl Resolve for ResolverAdapter {
+    fn resolve(&self, name: Name) -> Resolving {
+        let lookup = self.0.resolve(name.as_str());
+        // The client replaces port 0 with that of the URL.
+        let add_port = |address| SocketAddr::new(address, 0);
+        Box::pin(async move { Ok(Box::new(lookup.await?.into_iter().map(add_port)) as Addrs) })
+    }
 }
 
 pub(super) fn create_http_client(options: &ClientOptions) -> object_store::Result<HttpClient> {
@@ -40,6 +55,7 @@ pub(super) fn create_http_client(options: &ClientOptions) -> object_store::Resul
         paced_client: OnceCell::new(),
         // Only `disable_proxy` sets this option.
         is_proxy_disabled: options.get_config_value(&ClientConfigKey::ProxyExcludes).is_some(),
+        resolver: options.dns_resolver().cloned(),
     }))
 }
 
@@ -50,7 +66,10 @@ impl PacingService {
             .user_agent("snapdisk")
             .http1_only()
             .pool_idle_timeout(POOL_IDLE_TIMEOUT);
-        let builder = if self.is_proxy_disabled { builder.no_proxy() } else { builder };
+        let mut builder = if self.is_proxy_disabled { builder.no_proxy() } else { builder };
+        if let Some(resolver) = self.resolver.clone() {
+            builder = builder.dns_resolver(ResolverAdapter(resolver));
+        }
         let result = tokio::task::spawn_blocking(|| builder.build()).await;
         result.map_err(create_error)?.map_err(create_error)
     }

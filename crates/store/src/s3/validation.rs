@@ -4,7 +4,7 @@
 //! either for an empty listing, a stored object or the content of one.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -39,12 +39,26 @@ pub(super) struct DamagedBody(pub Bytes);
 #[derive(Clone)]
 pub(super) struct ContentMd5(pub [u8; 16]);
 
+/// All clients of one connector share one pool of connections.
 #[derive(Debug)]
-pub(super) struct ValidatingConnector(pub Arc<ResponseDate>);
+pub(super) struct ValidatingConnector {
+    date: Arc<ResponseDate>,
+    client: OnceLock<HttpClient>,
+}
+
+impl ValidatingConnector {
+    pub(super) fn new(date: &Arc<ResponseDate>) -> Self {
+        Self { date: date.clone(), client: OnceLock::new() }
+    }
+}
 
 impl HttpConnector for ValidatingConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(ValidatingService(create_http_client(options)?, self.0.clone())))
+        if let Some(client) = self.client.get() {
+            return Ok(client.clone());
+        }
+        let service = ValidatingService(create_http_client(options)?, self.date.clone());
+        Ok(self.client.get_or_init(|| HttpClient::new(service)).clone())
     }
 }
 

@@ -21,7 +21,7 @@ const REFUSED: Bytes = Bytes::from_static(b"refused");
 
 const MAX_READ_COUNT: usize = 8;
 const CHECKSUM_ATTEMPT_COUNT: usize = 5;
-const CHECKSUM_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const CHECKSUM_RETRY_DELAY: Duration = Duration::from_millis(100);
 const CHECKSUM_RETEST_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -77,7 +77,7 @@ async fn attempt_checksum_test(
     backend: &dyn StoreBackend,
     key: &str,
 ) -> Option<bool> {
-    runtime.timeout(CHECKSUM_TIMEOUT, backend.test_upload_checksum(key)).await.ok()?.ok()
+    runtime.timeout(ATTEMPT_TIMEOUT, backend.test_upload_checksum(key)).await.ok()?.ok()
 }
 
 /// `keys` are ascending. Single pages are read, since a listing that ignores its start never ends.

@@ -60,6 +60,11 @@ impl MockStore {
     }
 
     fn put_object(&mut self, key: &str, headers: &HeaderMap, mut body: Bytes) -> (u16, Bytes) {
+        let has_checksum = headers.keys().any(|name| name.as_str().starts_with("x-amz-checksum-"));
+        // Cloudflare R2 refuses this too.
+        if has_checksum && headers.contains_key("Content-MD5") {
+            return (400, "<Error><Code>InvalidRequest</Code></Error>".into());
+        }
         if self.is_writer_cut_off {
             self.refused_upload_count += 1;
             return (500, Bytes::new());
@@ -162,8 +167,7 @@ async fn open_store(mock: MockStore) -> (Store, Arc<Mutex<MockStore>>) {
     let endpoint = start_server(Router::new().fallback(respond)).await;
     let shard =
         Shard { name: "mock".to_owned(), backend: connect_backend(&endpoint, &STATIC_KEYS) };
-    let backend =
-        open_backend(&create_runtime(), vec![shard], Duration::from_secs(120), None).await;
+    let backend = open_backend(&create_runtime(), vec![shard], None).await;
     let request_timeout = Duration::from_secs(120);
     let config = StoreConfig { is_hedging_enabled: false, request_timeout, ..Default::default() };
     mock.lock().get_count = 0;

@@ -182,7 +182,7 @@ fn failing_shard_gets_few_attempts_and_delays_no_other_shard() {
             Shard { name: "failing".to_owned(), backend: counters.clone() },
             Shard { name: "healthy".to_owned(), backend: healthy.clone() },
         ];
-        let backend = open_backend(&runtime, shards, Duration::from_secs(60), None).await.unwrap();
+        let backend = open_backend(&runtime, shards, None).await.unwrap();
         let store = Store::new(runtime.clone(), backend, StoreConfig::default());
         for id in (0..400).map(VolumeId) {
             store.create_immutable(&get_manifest_key(id), CONTENT).await.unwrap();

@@ -69,7 +69,7 @@ fn checksum_test_is_repeated_and_old_staged_uploads_of_readable_objects_are_dele
         let runtime = simulation.get_runtime();
         let store = Arc::new(UnverifiedStore::default());
         let shard = Shard { name: "store".to_owned(), backend: store.clone() };
-        open_backend(&runtime, vec![shard], HOUR, None).await.unwrap();
+        open_backend(&runtime, vec![shard], None).await.unwrap();
         runtime.sleep(HOUR / 2).await;
         let keys = ["store/uploads/1/names/refused", "store/uploads/2/names/readable"];
         for key in keys {

@@ -12,12 +12,10 @@ use snapdisk_runtime::Runtime;
 use snapdisk_sim_runtime::Simulation;
 use snapdisk_store::{
     CountingStore, ETag, ListPage, Object, PutCondition, RequestError, Shard, StartupError, Store,
-    StoreBackend, StoreConfig, open_backend,
+    StoreBackend, StoreConfig, has_key_write_limit, open_backend,
 };
 
 use crate::enable_all_faults;
-
-const TIMEOUT: Duration = Duration::from_secs(60);
 
 fn create_shard(name: &str, backend: impl StoreBackend) -> Shard {
     Shard { name: name.to_owned(), backend: Arc::new(backend) }
@@ -25,7 +23,7 @@ fn create_shard(name: &str, backend: impl StoreBackend) -> Shard {
 
 async fn open_shards(runtime: &Runtime, shards: &[&Shard]) -> Result<Arc<CountingStore>, String> {
     let shards = shards.iter().copied().cloned().collect();
-    open_backend(runtime, shards, TIMEOUT, None).await.map_err(|error| error.to_string())
+    open_backend(runtime, shards, None).await.map_err(|error| error.to_string())
 }
 
 async fn expect_refusal(runtime: &Runtime, shards: &[&Shard], expected_text: &str) {
@@ -103,13 +101,32 @@ fn refuses_a_store_with_any_defect() {
 }
 
 #[test]
-fn timeout_reports_the_last_error() {
+fn start_waits_for_the_end_of_an_outage() {
     Simulation::run(1, async |simulation| {
         let runtime = simulation.get_runtime();
         let config = FaultConfig { is_unavailable: true, ..FaultConfig::default() };
-        let store = FaultyStore::new(runtime.clone(), Arc::new(MemoryStore::new()), config);
-        let expected_text = "within 60s; last error: the outcome is unknown: injected";
-        expect_refusal(&runtime, &[&create_shard("a", store)], expected_text).await;
+        let store =
+            Arc::new(FaultyStore::new(runtime.clone(), Arc::new(MemoryStore::new()), config));
+        let shard = Shard { name: "a".to_owned(), backend: store.clone() };
+        let end_outage = async {
+            runtime.sleep(Duration::from_secs(3600)).await;
+            store.set_config(FaultConfig::default());
+        };
+        join(open_shards(&runtime, &[&shard]), end_outage).await.0.unwrap();
+    });
+}
+
+#[test]
+fn throttling_of_all_keys_is_no_key_write_limit() {
+    Simulation::run(1, async |simulation| {
+        let runtime = simulation.get_runtime();
+        let config = FaultConfig { throttle_probability: 0.2, ..FaultConfig::default() };
+        let objects = Arc::new(MemoryStore::new());
+        let shard = create_shard("a", FaultyStore::new(runtime.clone(), objects.clone(), config));
+        for _ in 0..100 {
+            assert!(!has_key_write_limit(&runtime, &shard).await);
+        }
+        assert!(objects.list_objects("").is_empty());
     });
 }
 
@@ -189,9 +206,8 @@ fn move_of_one_shard_needs_one_confirmation() {
             shard.backend.delete(&["store/lineage".to_owned()]).await.unwrap();
         }
         let moved = [copy_shard(&a, "c at y").await, Shard { name: "b at y".into(), ..b.clone() }];
-        let open_moved = async |code| {
-            open_backend(&runtime, moved.to_vec(), TIMEOUT, Some(code)).await.map(drop)
-        };
+        let open_moved =
+            async |code| open_backend(&runtime, moved.to_vec(), Some(code)).await.map(drop);
         let Err(StartupError::MixedShards { confirmation, .. }) = open_moved("wrong").await else {
             panic!("the move was not refused");
         };
@@ -312,11 +328,11 @@ fn confirmation_repairs_a_corrupt_lineage() {
             .put("store/lineage", "corrupt".into(), PutCondition::Always)
             .await
             .unwrap();
-        let result = open_backend(&runtime, shards.to_vec(), TIMEOUT, None).await.map(drop);
+        let result = open_backend(&runtime, shards.to_vec(), None).await.map(drop);
         let Err(StartupError::MixedShards { confirmation, .. }) = result else {
             panic!("expected a confirmation code, but got {result:?}");
         };
-        open_backend(&runtime, shards.to_vec(), TIMEOUT, Some(&confirmation)).await.unwrap();
+        open_backend(&runtime, shards.to_vec(), Some(&confirmation)).await.unwrap();
         open_shards(&runtime, &shards.each_ref()).await.unwrap();
     });
 }

@@ -13,6 +13,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::CommandFactory;
 use clap::parser::ValueSource;
+use futures::FutureExt;
+use futures::future::join_all;
 use snapdisk_runtime::system::{
     FileDisk, SystemDurableFile, SystemNetwork, create_runtime, reserve_threads,
 };
@@ -20,7 +22,7 @@ use snapdisk_runtime::{Disk, DurableFile, Network};
 use snapdisk_security::ServerCredentials;
 use snapdisk_server::http::serve_api;
 use snapdisk_server::{Environment, Server, ServerConfig};
-use snapdisk_store::{Store, StoreConfig, connect_shards, open_backend};
+use snapdisk_store::{Store, StoreConfig, connect_shards, has_key_write_limit, open_backend};
 use tokio::net::TcpSocket;
 
 use self::copy_positions::{follow_copy_position, load_copy_positions, save_copy_position};
@@ -33,7 +35,8 @@ use crate::process::{
     start_logging,
 };
 
-const STORE_STARTUP_TIMEOUT: Duration = Duration::from_secs(20);
+/// The default on a store that allows one write a second to a key. A lease has three renewals.
+const KEY_WRITE_LIMIT_LEASE_DURATION: Duration = Duration::from_millis(3600);
 /// Holds a burst of connections, such as that of thousands of concurrent forks.
 const LISTEN_BACKLOG: u32 = 4096;
 
@@ -78,7 +81,16 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
 
     let runtime = create_runtime();
     let confirmation = settings.store_confirmation.as_deref();
-    let backend = open_backend(&runtime, shards, STORE_STARTUP_TIMEOUT, confirmation).await?;
+    let open_store = async {
+        let limit_tests = join_all(shards.iter().map(|it| has_key_write_limit(&runtime, it)));
+        tokio::try_join!(open_backend(&runtime, shards.clone(), confirmation), limit_tests.map(Ok))
+    };
+    let (backend, key_write_limits) = extend_start_timeout(open_store).await?;
+    if key_write_limits.contains(&true) && settings.lease_duration.is_none() {
+        let lease_duration = KEY_WRITE_LIMIT_LEASE_DURATION;
+        tracing::info!(?lease_duration, "the store limits the rate of writes to one key");
+        config.engine.lease_duration = lease_duration;
+    }
     config.cluster.copy_confirmation = settings.store_confirmation.clone();
     let cache_directory = find_cache_directory(&settings, &name);
     if let Some(directory) = &cache_directory {

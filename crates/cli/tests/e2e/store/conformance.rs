@@ -10,10 +10,8 @@ use snapdisk_store::PutCondition::{Always, IfAbsent, IfMatch};
 use snapdisk_store::RequestError::{NotFound, PreconditionFailed, RangeNotSatisfiable};
 use snapdisk_store::{Shard, Store, StoreBackend, StoreConfig, open_backend};
 
-use crate::harness::HANG_TIMEOUT;
-
 pub async fn check_conformance(shard: Shard) {
-    let backend = open_backend(&create_runtime(), vec![shard], HANG_TIMEOUT, None).await.unwrap();
+    let backend = open_backend(&create_runtime(), vec![shard], None).await.unwrap();
     check_conditions(&*backend).await;
     check_competing_writes(&*backend).await;
     check_ranges(&*backend).await;

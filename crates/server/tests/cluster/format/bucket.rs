@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_format::envelope::Record;
@@ -24,7 +23,7 @@ fn get_fixture_directory(version: u16) -> PathBuf {
 /// Records or verifies the store's layout, as `snapdisk server` does before it starts a server.
 pub async fn open_layout(cluster: &Cluster) -> Result<(), StartupError> {
     let shard = Shard { name: "s3://fixture".to_owned(), backend: cluster.objects.clone() };
-    open_backend(&cluster.runtime, vec![shard], Duration::from_secs(10), None).await.map(drop)
+    open_backend(&cluster.runtime, vec![shard], None).await.map(drop)
 }
 
 impl Bucket {
