@@ -36,6 +36,25 @@ clone of the disk, and is left alone. `gc` and `snapshot list` show what remains
   after a refused resume. The resume state now names the last confirmed hold, which the server accepts instead.
 - A reload needs a PUT. While the store refused PUTs for 45 s, a reload took 45 s, against 2 s with leases.
 
+## One hold for each link
+
+The last two items had one cause: a hold belonged to a process. A clone of that process shared it, so a clone that was cut off for 30 minutes after the other
+one's detach lost a deleted snapshot. And a reloaded process needed a new one before it served.
+
+Now a hold belongs to a link, which two copies of a gateway cannot share. A link opens under the previous link's hold, without a PUT. The gateway then stores the
+new hold in the background, and releases the previous one at that link's server. The server ignores the release if the link is still open, since another copy must
+be using it. Only the first link of an attachment waits for a PUT. A reconnection costs two PUTs, a GET and a DELETE more, none of which delays a read.
+
+| Option, not built | Defect |
+|---|---|
+| The gateway draws the new identifier | Copies of one memory image draw the same number. The server draws it. |
+| The server restores a hold when its link times out | Each ordinary reconnection after a path failure would leak a hold. |
+| Check each hold every few seconds | 6,000 links would send hundreds of GETs a second, and a window would remain. |
+| Never release a replaced hold | Each restart of a server would leave a hold for each of its gateways. |
+
+No rule can protect a copy that has not reached a server since another copy replaced their common hold, because that history equals an ordinary reconnection.
+It has the lease's 25 to 30 minutes. A hold leaks if its server misses the close of the link for 2.5 s, but receives the release.
+
 ## Tests
 
 Both expected failures are now regression tests in `gateway::snapshot_holds`. `gateway::snapshot_leases` sends an older gateway's calls. The simulator's round

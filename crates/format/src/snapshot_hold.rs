@@ -15,7 +15,7 @@ use crate::{AttachmentId, SnapshotId, VolumeId};
 pub struct SnapshotHold {
     pub volume: VolumeId,
     pub snapshot: SnapshotId,
-    /// Random for each gateway process, so a delayed release cannot end the hold of its successor.
+    /// Random for each link of a gateway, so a delayed release cannot end the hold of its successor.
     pub id: AttachmentId,
 }
 

@@ -205,8 +205,7 @@ impl Cluster {
         };
         // These calls make several store requests in sequence.
         let factor = match call {
-            Call::Resolve { .. } => 2,
-            Call::OpenSnapshot { hold, confirmed_id, .. } if *confirmed_id != Some(hold.id) => 2,
+            Call::Resolve { .. } | Call::OpenSnapshot { is_confirmed: false, .. } => 2,
             _ => 1,
         };
         self.runtime.timeout(self.call_timeout * factor, exchange).await?

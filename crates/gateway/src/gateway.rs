@@ -56,6 +56,7 @@ impl<C: Completion + Send + 'static> Gateway<C> {
             state.update_config(&mut config);
         }
         config.validate()?;
+        let is_resumed = saved_state.is_some();
         let checksum_seed = match &mode {
             StartMode::Volatile => 0,
             StartMode::Resumable(_) => runtime.random_u64(),
@@ -99,7 +100,7 @@ impl<C: Completion + Send + 'static> Gateway<C> {
             device.set_ring(ring, recovered)?;
         }
         let hold =
-            HoldState::register_hold(&runtime, &config, export, initial_state.confirmed_hold);
+            HoldState::new(&runtime, &config, export, is_resumed, initial_state.confirmed_hold);
         // On a slow store, the lookup can use most of the timeout before the hold's PUT starts.
         let deadline = match hold {
             Some(_) => deadline.max(runtime.now() + config.call_timeout * 2),

@@ -53,9 +53,7 @@ async fn wait_for_snapshot_detach(context: &Context<impl Completion>) {
     tokio::select! {
         biased;
         () = context.device.wait_until_drained() => {}
-        () = hold.release_dead_holds(&context.cluster, &context.config) => {
-            context.device.wait_until_drained().await;
-        }
+        never = hold.replace_holds(&context.cluster, &context.config) => match never {},
     }
 }
 

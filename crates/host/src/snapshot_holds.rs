@@ -2,16 +2,17 @@
 //!
 //! A failure to write a file only means that an operator must release that hold after a crash.
 
+use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
-use std::sync::OnceLock;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use snapdisk_attach::HoldRegistry;
-use snapdisk_format::VolumeId;
 use snapdisk_format::snapshot_hold::SnapshotHold;
+use snapdisk_format::{AttachmentId, VolumeId};
 
 use crate::identity::HostIdentity;
 use crate::json_file::read_json_file;
@@ -27,13 +28,13 @@ struct HoldFile {
 pub(crate) struct HoldDirectory {
     path: PathBuf,
     host: HostIdentity,
-    locked_file: OnceLock<File>,
+    locked_files: Mutex<BTreeMap<AttachmentId, File>>,
 }
 
 impl HoldDirectory {
-    /// Each value registers the hold of one gateway.
+    /// Each value registers the holds of one gateway.
     pub fn new(path: PathBuf, host: HostIdentity) -> Self {
-        Self { path, host, locked_file: OnceLock::new() }
+        Self { path, host, locked_files: Mutex::default() }
     }
 
     fn get_file_path(&self, hold: SnapshotHold) -> PathBuf {
@@ -42,10 +43,10 @@ impl HoldDirectory {
 
     fn create_locked_file(&self, hold: SnapshotHold) -> io::Result<()> {
         DirBuilder::new().recursive(true).mode(0o700).create(&self.path)?;
-        let file = File::create_new(self.get_file_path(hold))?;
+        let mut file = File::create_new(self.get_file_path(hold))?;
         // Other processes ignore an empty file, so they never see this one as dead.
         file.lock()?;
-        let mut file = self.locked_file.get_or_init(|| file);
+        self.locked_files.lock().insert(hold.id, file.try_clone()?);
         file.write_all(&serde_json::to_vec(&HoldFile { hold, host: self.host.clone() })?)?;
         file.sync_all()?;
         File::open(&self.path)?.sync_all()
@@ -79,5 +80,6 @@ impl HoldRegistry for HoldDirectory {
     fn remove_hold(&self, hold: SnapshotHold) {
         // Another gateway may have removed it. A remaining file only causes another release.
         fs::remove_file(self.get_file_path(hold)).ok();
+        self.locked_files.lock().remove(&hold.id);
     }
 }

@@ -38,11 +38,13 @@ pub enum Call {
     /// Only for the server that `Locate` returned. Ends the attachment's earlier link, and returns
     /// [`Opened`].
     Open(Export),
-    /// Like `Open` for a snapshot. `confirmed_id` is the hold of the last such call that succeeded, in
-    /// this process or the one that it resumes. Unless that is `hold`, the server first stores `hold`.
-    /// A server of format version 3 rejects this call and the next.
-    OpenSnapshot { hold: SnapshotHold, holder: String, confirmed_id: Option<AttachmentId> },
-    /// Returns `()`, also if the hold does not exist.
+    /// Like `Open` for a snapshot, but returns [`OpenedSnapshot`]. `is_confirmed` is false for the
+    /// first link of an attachment, and the server then first stores `hold`. A server of format
+    /// version 3 rejects this call and the next two.
+    OpenSnapshot { hold: SnapshotHold, holder: String, is_confirmed: bool },
+    /// Returns `()`. The caller must have another hold or a lease on the snapshot.
+    StoreHold { hold: SnapshotHold, holder: String },
+    /// Returns `()`, also if the hold does not exist, or stays because its link is still open.
     ReleaseHold(SnapshotHold),
     /// Returns `padding`, to show that large packets pass both ways.
     Echo { export: Export, padding: String },
@@ -111,6 +113,14 @@ pub struct Opened {
     /// one must not use the link.
     #[serde(default)]
     pub applied_hash: Option<WriteHash>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OpenedSnapshot {
+    pub opened: Opened,
+    /// The hold of this link. Unless it is the call's hold, the gateway must store it. The server
+    /// chooses its identifier, since copies of a gateway's memory draw the same random numbers.
+    pub hold: SnapshotHold,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

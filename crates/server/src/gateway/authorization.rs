@@ -17,9 +17,9 @@ pub(super) fn get_call_subject(call: &Call) -> (Access, CallSubject) {
         Call::Attach(AttachRequest { volume, .. }) | Call::RecordSectorSize { volume, .. } => {
             (Access::Attach, CallSubject::VolumeId(*volume))
         }
-        Call::OpenSnapshot { hold, .. } | Call::ReleaseHold(hold) => {
-            (Access::Read, CallSubject::VolumeId(hold.volume))
-        }
+        Call::OpenSnapshot { hold, .. }
+        | Call::StoreHold { hold, .. }
+        | Call::ReleaseHold(hold) => (Access::Read, CallSubject::VolumeId(hold.volume)),
         Call::Locate(export)
         | Call::Relocate { export, .. }
         | Call::Open(export)

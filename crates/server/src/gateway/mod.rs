@@ -23,7 +23,7 @@ use snapdisk_nbd::ServerHandshake;
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_protocol::encode_message;
 use snapdisk_protocol::gateway::{
-    AttachRequest, Attached, Call, Export as ExportId, Opened, Refusal, Resolved,
+    AttachRequest, Attached, Call, Export as ExportId, Opened, OpenedSnapshot, Refusal, Resolved,
 };
 use snapdisk_records::read_manifest;
 use snapdisk_runtime::Task;
@@ -39,7 +39,9 @@ use discovery::sample_server_addresses;
 use link::{get_progress, serve_link};
 use refusal::{convert_api_error, convert_attachment_error, convert_volume_error};
 pub(crate) use sector_size::RecordSectorSize;
-use snapshot::{open_held_snapshot, open_leased_snapshot, release_hold};
+use snapshot::{
+    HeldLink, LinkHolds, open_held_snapshot, open_leased_snapshot, release_hold, write_hold,
+};
 
 /// A gateway calls other servers meanwhile, and so prefers one with a lease for its snapshot.
 const LOCATE_DELAY_WITHOUT_LEASE: Duration = Duration::from_secs(2);
@@ -58,18 +60,25 @@ async fn probe_store(node: &Node, volume: VolumeId) -> bool {
 /// The resources that a link holds until it closes.
 struct LinkGuard {
     _permit: OwnedSemaphorePermit,
-    _snapshot_task: Option<Task<()>>,
+    _lease_task: Option<Task<()>>,
+    held_link: Option<HeldLink>,
 }
 
 pub(crate) struct GatewayService {
     context: Arc<ConnectionContext>,
     node: Arc<Node>,
     admission: Arc<CallAdmission>,
+    link_holds: LinkHolds,
 }
 
 impl GatewayService {
     pub fn new(context: Arc<ConnectionContext>, admission: Arc<CallAdmission>) -> Self {
-        Self { node: context.cluster.node.clone(), context, admission }
+        Self {
+            node: context.cluster.node.clone(),
+            context,
+            admission,
+            link_holds: LinkHolds::default(),
+        }
     }
 
     /// Answers a gateway's call, and serves its link if it opens one.
@@ -152,13 +161,26 @@ impl GatewayService {
                 encode_message(&Box::pin(route_request).await)
             }
             Call::Echo { padding, .. } => encode_message(&Ok::<_, Refusal>(padding)),
-            Call::ReleaseHold(hold) => encode_message(&release_hold(&self.node, hold).await),
+            Call::StoreHold { hold, holder } => {
+                encode_message(&write_hold(&self.node, hold, &holder).await)
+            }
+            Call::ReleaseHold(hold) => {
+                encode_message(&release_hold(&self.node, &self.link_holds, hold).await)
+            }
             Call::Open(_) | Call::OpenSnapshot { .. } => {
                 let result = Box::pin(self.open_link(&call)).await;
                 if result.is_ok() {
                     tracing::info!(?call, credential = grant.name, peer, "a gateway connected");
                 }
-                let response = encode_message(&result.as_ref().map(|(opened, _)| opened));
+                let response = match &result {
+                    Ok((opened, (_, LinkGuard { held_link: Some(link), .. }))) => {
+                        encode_message(&Ok::<_, Refusal>(OpenedSnapshot {
+                            opened: *opened,
+                            hold: link.hold,
+                        }))
+                    }
+                    result => encode_message(&result.as_ref().map(|(opened, _)| opened)),
+                };
                 return (response, result.ok().map(|(_, link)| link));
             }
         };
@@ -168,21 +190,27 @@ impl GatewayService {
     async fn open_link(&self, call: &Call) -> Result<(Opened, (Export, LinkGuard)), Refusal> {
         let permit = self.context.registry.reserve_connection();
         let _permit = permit.map_err(|error| Refusal::Unavailable(error.message))?;
-        let wrap_snapshot = |(reader, task)| (ExportSource::Snapshot(reader), Some(task));
-        let (source, _snapshot_task) = match *call {
+        let (mut _lease_task, mut held_link) = (None, None);
+        let source = match *call {
             Call::Open(ExportId::Volume { volume, attachment }) => {
-                (self.open_volume(volume, attachment).await?, None)
+                self.open_volume(volume, attachment).await?
             }
             Call::Open(ExportId::Snapshot { volume, snapshot }) => {
-                wrap_snapshot(open_leased_snapshot(&self.node, volume, snapshot).await?)
+                let (reader, task) = open_leased_snapshot(&self.node, volume, snapshot).await?;
+                _lease_task = Some(task);
+                ExportSource::Snapshot(reader)
             }
-            Call::OpenSnapshot { hold, ref holder, confirmed_id } => {
-                wrap_snapshot(open_held_snapshot(&self.node, hold, holder, confirmed_id).await?)
+            Call::OpenSnapshot { hold, ref holder, is_confirmed } => {
+                let (reader, link) =
+                    open_held_snapshot(&self.node, &self.link_holds, hold, holder, is_confirmed)
+                        .await?;
+                held_link = Some(link);
+                ExportSource::Snapshot(reader)
             }
             _ => unreachable!("{call:?} opens no link"),
         };
         let export = Export::create_for_gateway(self.context.exports.clone(), source);
-        Ok((get_progress(&export).await?, (export, LinkGuard { _permit, _snapshot_task })))
+        Ok((get_progress(&export).await?, (export, LinkGuard { _permit, _lease_task, held_link })))
     }
 
     async fn resolve_target(&self, target: &str) -> Result<Resolved, ApiError> {

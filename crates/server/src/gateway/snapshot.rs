@@ -11,62 +11,79 @@ use snapdisk_format::snapshot_hold::{HoldRecord, SnapshotHold};
 use snapdisk_format::{AttachmentId, Feature, SnapshotId, VolumeId};
 use snapdisk_protocol::gateway::Refusal;
 use snapdisk_records::{read_manifest, read_snapshot_source};
-use snapdisk_runtime::Task;
+use snapdisk_runtime::{Task, Watch};
 use snapdisk_store::Store;
 
 use super::refusal::{convert_attachment_error, convert_store_error};
 use super::snapshot_lease::{has_lease, renew_lease, write_lease};
 
 const MAX_HOLDER_CHARACTERS: usize = 256;
-/// The store can lose a hold, and a clone of the gateway's host or an operator can release it.
+/// The store can lose a hold, and an operator or a clone that cannot reach this server can release it.
 const HOLD_REPAIR_INTERVAL: Duration = Duration::from_secs(5 * 60);
+/// A gateway closes a link just before it releases that link's hold. This is shorter than the delay
+/// after which it repeats the release on another server.
+const LINK_CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// A snapshot's reader, and the task that must run for as long as its link.
-pub(super) type OpenSnapshot = (SnapshotReader, Task<()>);
+/// The holds of the links that are open on this server.
+pub(super) type LinkHolds = Arc<Watch<Vec<AttachmentId>>>;
+
+/// Keeps `hold` in the store until the link closes.
+pub(super) struct HeldLink {
+    pub hold: SnapshotHold,
+    link_holds: LinkHolds,
+    _repair_task: Task<()>,
+}
+
+impl Drop for HeldLink {
+    fn drop(&mut self) {
+        self.link_holds.update(|ids| {
+            ids.iter().position(|id| *id == self.hold.id).map(|index| ids.swap_remove(index))
+        });
+    }
+}
 
 pub(super) async fn open_held_snapshot(
     node: &Arc<Node>,
-    hold: SnapshotHold,
+    link_holds: &LinkHolds,
+    mut hold: SnapshotHold,
     holder: &str,
-    confirmed_id: Option<AttachmentId>,
-) -> Result<OpenSnapshot, Refusal> {
+    is_confirmed: bool,
+) -> Result<(SnapshotReader, HeldLink), Refusal> {
     let (store, SnapshotHold { volume, snapshot: id, .. }) = (&node.store, hold);
-    let record = HoldRecord {
-        holder: holder.chars().take(MAX_HOLDER_CHARACTERS).collect(),
-        created_at_unix_seconds: node.runtime.get_unix_time().as_secs(),
-    };
-    let confirmed_hold = confirmed_id.map(|id| SnapshotHold { id, ..hold });
-    let is_confirmed = confirmed_hold == Some(hold);
     if !is_confirmed {
-        write_hold(store, hold, &record).await?;
+        write_hold(node, hold, holder).await?;
     }
-    let result = find_served_snapshot(store, volume, id, confirmed_hold).await;
+    let result = find_served_snapshot(store, volume, id, is_confirmed.then_some(hold)).await;
     if result == Err(Refusal::AttachmentEnded) {
         delete_hold(store, hold).await?;
     }
     let reader = SnapshotReader::new(node.object_cache.clone(), volume, &result?);
     // A collector of format version 3 ignores holds.
     let needs_lease = |node: &Node| !node.store.is_feature_active(Feature::SnapshotHolds);
-    if !is_confirmed && needs_lease(node) {
+    if is_confirmed {
+        hold.id = AttachmentId(node.runtime.random_u64());
+    } else if needs_lease(node) {
         write_lease(node, volume, id).await?;
     }
-    let task_node = node.clone();
-    let task = node.runtime.spawn(async move {
+    let (task_node, holder) = (node.clone(), truncate_holder(holder));
+    let _repair_task = node.runtime.spawn(async move {
         let node = &task_node;
         futures::join!(
             renew_lease(node, volume, id, needs_lease),
-            repair_hold(node, hold, &record)
+            repair_hold(node, hold, &holder)
         );
     });
-    Ok((reader, task))
+    link_holds.lock().push(hold.id);
+    Ok((reader, HeldLink { hold, link_holds: link_holds.clone(), _repair_task }))
 }
 
-/// For a gateway of format version 3, which neither takes nor releases a hold.
+/// For a gateway of format version 3, which neither takes nor releases a hold. The task must
+/// run for as long as the link.
 pub(super) async fn open_leased_snapshot(
     node: &Arc<Node>,
     volume: VolumeId,
     id: SnapshotId,
-) -> Result<OpenSnapshot, Refusal> {
+) -> Result<(SnapshotReader, Task<()>), Refusal> {
     let store = node.store.clone();
     let listing = node.runtime.spawn(async move { has_lease(&store, volume, id).await });
     let snapshot = find_served_snapshot(&node.store, volume, id, None).await?;
@@ -82,9 +99,18 @@ pub(super) async fn open_leased_snapshot(
     Ok((SnapshotReader::new(node.object_cache.clone(), volume, &snapshot), task))
 }
 
-/// Replaces `hold` with a lease. Clones of the gateway's virtual machine share the hold, and the lease
-/// keeps their snapshot until [`repair_hold`] has restored it.
-pub(super) async fn release_hold(node: &Node, hold: SnapshotHold) -> Result<(), Refusal> {
+/// Replaces `hold` with a lease, unless another copy of the calling gateway still uses the hold's
+/// link. The lease keeps the snapshot for a copy that has yet to open its own link, and for a
+/// collection whose listing misses both `hold` and its successor.
+pub(super) async fn release_hold(
+    node: &Node,
+    link_holds: &LinkHolds,
+    hold: SnapshotHold,
+) -> Result<(), Refusal> {
+    let link_close = link_holds.wait_until(|ids| !ids.contains(&hold.id));
+    if node.runtime.timeout(LINK_CLOSE_TIMEOUT, link_close).await.is_err() {
+        return Ok(());
+    }
     // Without the hold, the volume may be gone, and no collection would delete the lease.
     if has_hold(&node.store, hold).await? {
         write_lease(node, hold.volume, hold.snapshot).await?;
@@ -124,17 +150,27 @@ async fn has_hold(store: &Store, hold: SnapshotHold) -> Result<bool, Refusal> {
     Ok(store.get(&hold.get_key()).await.map_err(convert_store_error)?.is_some())
 }
 
-/// The content of any attempt will do, and a conditional PUT would need a GET after each retry.
-async fn write_hold(store: &Store, hold: SnapshotHold, record: &HoldRecord) -> Result<(), Refusal> {
-    let key = hold.get_key();
-    store.put_hint(&key, record.encode(&key)).await.map_err(convert_store_error)
+fn truncate_holder(holder: &str) -> String {
+    holder.chars().take(MAX_HOLDER_CHARACTERS).collect()
 }
 
-async fn repair_hold(node: &Node, hold: SnapshotHold, record: &HoldRecord) {
+/// The content of any attempt will do, and a conditional PUT would need a GET after each retry.
+pub(super) async fn write_hold(
+    node: &Node,
+    hold: SnapshotHold,
+    holder: &str,
+) -> Result<(), Refusal> {
+    let created_at_unix_seconds = node.runtime.get_unix_time().as_secs();
+    let record = HoldRecord { holder: truncate_holder(holder), created_at_unix_seconds };
+    let key = hold.get_key();
+    node.store.put_hint(&key, record.encode(&key)).await.map_err(convert_store_error)
+}
+
+async fn repair_hold(node: &Node, hold: SnapshotHold, holder: &str) {
     loop {
         node.runtime.sleep(HOLD_REPAIR_INTERVAL).await;
         if has_hold(&node.store, hold).await == Ok(false)
-            && let Err(error) = write_hold(&node.store, hold, record).await
+            && let Err(error) = write_hold(node, hold, holder).await
         {
             tracing::warn!(?hold, %error, "cannot restore the hold of a connected gateway");
         }

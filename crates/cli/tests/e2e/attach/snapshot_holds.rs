@@ -64,6 +64,24 @@ async fn snapshot_that_is_deleted_during_a_reload_is_served() {
 }
 
 #[tokio::test]
+async fn reload_completes_while_the_store_refuses_its_hold() {
+    let cluster = start_cluster(1, "").await;
+    cluster.run_cli("snapshot create work@one").await.expect_success();
+    let attachment = attach_volume(&cluster, "work@one --socket s").await;
+    let client = attachment.connect_client().await;
+    let previous_ids = list_hold_ids(&cluster).await;
+    cluster.set_store_faults(json!({ "key_substring": "/holds/", "is_unavailable": true })).await;
+    cluster.run_cli("reload work@one").await.expect_success();
+    expect_chunk(&client, 0, 0).await;
+    cluster.set_store_faults(json!({})).await;
+    wait_until("a new hold replaces the previous one", async || {
+        let ids = list_hold_ids(&cluster).await;
+        ids.len() == 1 && ids != previous_ids
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn operator_finds_and_releases_the_hold_of_a_dead_host() {
     let cluster = start_cluster(1, "").await;
     cluster.run_cli("snapshot create work@one").await.expect_success();

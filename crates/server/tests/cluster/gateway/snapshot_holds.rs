@@ -318,3 +318,31 @@ fn attach_waits_until_the_store_accepts_its_hold() {
         sandbox.verify_content().await;
     });
 }
+
+#[test]
+fn deleted_snapshot_outlasts_the_detach_of_a_clone_during_a_partition_of_its_gateway() {
+    for has_reconnected in [false, true] {
+        run_long_scenario(
+            |_| {},
+            async |cluster| {
+                let sandbox = start_sandbox(cluster).await;
+                let objects = cluster.objects.list_objects("volumes/");
+                let hold = objects.iter().find_map(|object| SnapshotHold::parse_key(&object.key));
+                delete_snapshot(cluster).await;
+                if has_reconnected {
+                    restart_server(cluster).await;
+                    cluster.sleep(20.0).await;
+                    assert_eq!(count_objects(cluster, "/holds/"), 1);
+                }
+                // A clone that was made before the reconnection sends this call when it detaches.
+                send_gateway_call::<()>(cluster, Call::ReleaseHold(hold.unwrap())).await.unwrap();
+                set_gateway_blocked(cluster, true);
+                restart_server(cluster).await;
+                cluster.sleep(EXPIRY_SECONDS).await;
+                cluster.run_gc().await;
+                set_gateway_blocked(cluster, false);
+                sandbox.verify_content().await;
+            },
+        );
+    }
+}
