@@ -7,7 +7,8 @@
 //!   that arrived before it is durable.
 //! - A link starts only if the owner's writes have this gateway's hash. The owner then ends all
 //!   earlier links, so each write that it reports on this link is one of this gateway.
-//! - While a write has no record in the ring, neither it nor a later one completes.
+//! - While a write has no record in the ring, neither it nor a later one completes, and each of them
+//!   is sent only once the ring has its hash.
 //! - On each link, writes are sent in order and without a gap, from the owner's last applied one.
 //! - On each link, no query is sent before the writes that were retained when the link opened.
 //!   The server applies writes as it reads them, so a query sees every completed write.
@@ -140,13 +141,18 @@ impl<C: Completion> RequestQueue<C> {
         durable: u64,
         writes: Vec<(Write, Option<Record>)>,
     ) {
-        let recorded_count = writes.iter().filter(|(_, record)| record.is_some()).count();
-        let unrecorded_numbers =
-            durable + 1 + recorded_count as u64..durable + 1 + writes.len() as u64;
-        self.chain = WriteChain::resume_chain(durable, ring.load_chain_base(), unrecorded_numbers);
-        for (write, record) in &writes {
+        self.chain = WriteChain::resume_chain(durable, ring.load_chain_base());
+        for (write_number, (write, record)) in (durable + 1..).zip(&writes) {
             let payload = record.and_then(|record| ring.read_payload(record)).unwrap_or_default();
-            self.chain.append_write(WriteDigest::new(write.offset, write.kind, &payload));
+            let digest = WriteDigest::new(write.offset, write.kind, &payload);
+            if record.is_some() {
+                self.chain.append_write(digest);
+            } else {
+                self.chain.append_hashed_write(digest, ring.load_sent_hash(write_number));
+                // A later write can wait for the spare word of this one.
+                let (completion, is_failed, arrival) = (None, false, self.tick);
+                self.flushes.push_back(PendingFlush { write_number, completion, is_failed, arrival });
+            }
         }
         let arrival = self.tick;
         let retain = |(write, record)| RetainedWrite { write, record, completion: None, arrival };
@@ -243,6 +249,7 @@ impl<C: Completion> RequestQueue<C> {
             });
         }
         self.chain.verify_history(progress.applied, applied_hash)?;
+        self.chain.rehash_writes(progress.applied);
         self.cursor = LinkCursor {
             write_number: progress.applied,
             replay_end: Some(self.get_last_write_number()),
@@ -276,9 +283,13 @@ impl<C: Completion> RequestQueue<C> {
         } else if let Some(RetainedWrite { write, record, .. }) =
             self.writes.get((self.cursor.write_number - self.durable) as usize)
         {
-            self.cursor.write_number += 1;
-            let number = self.cursor.write_number;
-            let hash = Some(self.chain.get_hash(number));
+            let number = self.cursor.write_number + 1;
+            let hash = self.chain.get_hash(number);
+            if self.ring.as_mut().is_some_and(|ring| !ring.try_record_sent_hash(number, hash)) {
+                return None;
+            }
+            self.cursor.write_number = number;
+            let hash = Some(hash);
             let command = Command::Write { number, offset: write.offset, kind: write.kind, hash };
             let payload = match (&self.ring, *record) {
                 (Some(ring), Some(record))
@@ -351,7 +362,7 @@ impl<C: Completion> RequestQueue<C> {
             if let Some(ring) = &mut self.ring {
                 let first_retained =
                     self.writes.range(durable_count..).find_map(|write| write.record);
-                ring.free_writes(durable, self.chain.find_verifiable_hash(durable), first_retained);
+                ring.free_writes(durable, self.chain.get_hash(durable), first_retained);
             }
             self.writes.drain(..durable_count).for_each(|write| complete_request(write.completion));
             self.completed = self.completed.max(durable);

@@ -5,7 +5,6 @@
 //! owner stores the hash that it receives with each write, and returns the last one to a new link.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 
 use snapdisk_block::WriteKind;
 use snapdisk_format::manifest::WriteHash;
@@ -39,7 +38,6 @@ pub(crate) enum ChainBase {
     /// The last write of a gateway of format version 3, which computes no hashes. The chain starts
     /// after it, so that every later process computes the same hashes for the later writes.
     LastUnhashedNumber(u64),
-    Unknown,
 }
 
 /// The hashes of the last durable write and of all later ones.
@@ -48,44 +46,44 @@ pub(crate) struct WriteChain {
     durable_number: u64,
     durable_hash: WriteHash,
     retained_writes: VecDeque<(WriteDigest, WriteHash)>,
-    /// The writes that an earlier process may have sent with other hashes than this one computes.
-    unverifiable_numbers: Range<u64>,
     /// See [`ChainBase::LastUnhashedNumber`]. The writes up to this one have the default hash.
     last_unhashed_number: u64,
 }
 
 impl WriteChain {
-    /// Continues the chain of an earlier process. The caller then appends its writes up to
-    /// `unrecorded_numbers.end`, with empty ones for `unrecorded_numbers`.
-    pub fn resume_chain(
-        durable_number: u64,
-        base: ChainBase,
-        unrecorded_numbers: Range<u64>,
-    ) -> Self {
-        let mut chain =
-            Self { durable_number, unverifiable_numbers: unrecorded_numbers, ..Self::default() };
+    /// Continues the chain of an earlier process. The caller then appends its retained writes.
+    pub fn resume_chain(durable_number: u64, base: ChainBase) -> Self {
+        let chain = Self { durable_number, ..Self::default() };
         match base {
-            ChainBase::DurableHash(hash) => chain.durable_hash = hash,
-            ChainBase::LastUnhashedNumber(number) => chain.last_unhashed_number = number,
-            ChainBase::Unknown => chain.unverifiable_numbers.start = durable_number,
+            ChainBase::DurableHash(durable_hash) => Self { durable_hash, ..chain },
+            ChainBase::LastUnhashedNumber(last_unhashed_number) => {
+                Self { last_unhashed_number, ..chain }
+            }
         }
-        chain
     }
 
     pub fn append_write(&mut self, digest: WriteDigest) {
         let previous_hash = self.get_hash(self.get_last_number());
-        let hash = match self.get_last_number() < self.last_unhashed_number {
-            true => 0,
-            false => xxh3_64_with_seed(&digest.0.to_le_bytes(), previous_hash.0),
-        };
-        self.retained_writes.push_back((digest, WriteHash(hash >> (u64::BITS - WRITE_HASH_BITS))));
+        let hash = xxh3_64_with_seed(&digest.0.to_le_bytes(), previous_hash.0);
+        self.append_hashed_write(digest, WriteHash(hash >> (u64::BITS - WRITE_HASH_BITS)));
+    }
+
+    /// Appends a write whose number an earlier process may have sent with other content and `hash`.
+    pub fn append_hashed_write(&mut self, digest: WriteDigest, hash: WriteHash) {
+        let is_hashed = self.get_last_number() >= self.last_unhashed_number;
+        self.retained_writes.push_back((digest, if is_hashed { hash } else { WriteHash(0) }));
     }
 
     /// Replaces write `number`, which no owner may have applied, and rehashes the later ones.
     pub fn replace_write(&mut self, number: u64, digest: WriteDigest) {
-        let replaced = self.retained_writes.split_off((number - self.durable_number - 1) as usize);
-        self.append_write(digest);
-        replaced.into_iter().skip(1).for_each(|(digest, _)| self.append_write(digest));
+        self.retained_writes[(number - self.durable_number - 1) as usize].0 = digest;
+        self.rehash_writes(number - 1);
+    }
+
+    /// Computes the hashes of the writes after `applied` from their current content.
+    pub fn rehash_writes(&mut self, applied: u64) {
+        let unapplied = self.retained_writes.split_off((applied - self.durable_number) as usize);
+        unapplied.into_iter().for_each(|(digest, _)| self.append_write(digest));
     }
 
     pub fn free_writes(&mut self, durable_number: u64) {
@@ -102,12 +100,6 @@ impl WriteChain {
         }
     }
 
-    /// Like [`Self::get_hash`], but `None` if an owner may have received another hash with that write.
-    pub fn find_verifiable_hash(&self, number: u64) -> Option<WriteHash> {
-        (number > self.last_unhashed_number && !self.unverifiable_numbers.contains(&number))
-            .then(|| self.get_hash(number))
-    }
-
     /// Fails unless the owner's writes up to `applied` are this gateway's. `applied_hash` is `None`
     /// if a gateway or a server of format version 3 has handled that write.
     pub fn verify_history(
@@ -116,9 +108,8 @@ impl WriteChain {
         applied_hash: Option<WriteHash>,
     ) -> Result<(), GatewayError> {
         let has_diverged = applied > self.get_last_number()
-            || applied_hash
-                .zip(self.find_verifiable_hash(applied))
-                .is_some_and(|(actual, expected)| actual != expected);
+            || applied > self.last_unhashed_number
+                && applied_hash.is_some_and(|hash| hash != self.get_hash(applied));
         if has_diverged { Err(GatewayError::Diverged { applied }) } else { Ok(()) }
     }
 
@@ -181,21 +172,26 @@ mod tests {
     }
 
     #[test]
-    fn resume_skips_only_the_writes_whose_hashes_it_cannot_compute() {
-        let owner = extend_chain(WriteChain::default(), &["a", "b", "c", "d"]);
-        let known = ChainBase::DurableHash(owner.get_hash(1));
-        for (base, expected) in [(known, &[1, 3][..]), (ChainBase::Unknown, &[1, 2, 3])] {
-            let chain = WriteChain::resume_chain(1, base, 3..4);
-            let chain = extend_chain(chain, &["other", "", "d"]);
-            assert_eq!(list_accepted_numbers(&chain, &owner), expected);
+    fn unrecorded_writes_keep_their_sent_hashes_until_a_link_resends_them() {
+        let owner = extend_chain(WriteChain::default(), &["a", "b", "c"]);
+        let mut chain = WriteChain::resume_chain(1, ChainBase::DurableHash(owner.get_hash(1)));
+        for number in 2..=3 {
+            chain.append_hashed_write(create_digest(""), owner.get_hash(number));
         }
+        assert_eq!(list_accepted_numbers(&chain, &owner), [1, 2, 3]);
+        let other = extend_chain(WriteChain::default(), &["a", "other", "c"]);
+        assert_eq!(list_accepted_numbers(&chain, &other), [1]);
+        chain.rehash_writes(2);
+        assert_eq!(list_accepted_numbers(&chain, &owner), [1, 2]);
+        let replayed = extend_chain(WriteChain::default(), &["a", "b", ""]);
+        assert_eq!(list_accepted_numbers(&chain, &replayed), [1, 2, 3]);
     }
 
     #[test]
     fn resume_verifies_the_writes_after_those_of_format_3() {
         let resume_chain = |durable_number, payloads: &[&str]| {
             let base = ChainBase::LastUnhashedNumber(2);
-            extend_chain(WriteChain::resume_chain(durable_number, base, 5..5), payloads)
+            extend_chain(WriteChain::resume_chain(durable_number, base), payloads)
         };
         let owner = resume_chain(0, &["a", "b", "c", "d"]);
         let chain = resume_chain(1, &["b", "c", "other"]);

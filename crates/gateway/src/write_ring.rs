@@ -2,6 +2,9 @@
 //!
 //! The memory holds a header of [`Field`]s, and then a ring of records. A process can be killed
 //! between any two stores, so each change takes effect with the atomic store of one field or byte.
+//!
+//! A resumed process recomputes the hash of each write that has a record. For the other writes, the
+//! header's spare words hold the hashes that were sent, indexed by the write number.
 
 mod paged_memory;
 
@@ -46,8 +49,9 @@ enum Field {
     FirstUnrecordedNumber = 40,
     /// The last write that an owner has reported as applied. No later one has completed.
     AppliedNumber = 48,
-    /// The hash of the write `DurableNumber`, or an invalid word if it is unknown. A gateway of format
-    /// version 3 leaves a copy of its `LastNumber` here, which stays until a later write is durable.
+    /// The hash of the last durable write, with a checksum that includes its number. It is stored
+    /// before `DurableNumber`. A gateway of format version 3 leaves a copy of its `LastNumber` here,
+    /// which stays until a later write is durable.
     DurableHash = 56,
 }
 
@@ -110,13 +114,13 @@ impl WriteRing {
         for field in [LastNumber, DurableNumber, StartPosition, IsDetaching, UnrecordedNumber] {
             self.store_field(field, 0);
         }
-        self.store_durable_hash(Some(WriteHash::default()));
+        self.store_durable_hash(0, WriteHash::default());
     }
 
     /// Fails unless the memory has every write that may have completed and is not durable, intact.
     pub fn recover_writes(&mut self) -> Result<Recovered, GatewayError> {
         let last = self.load_field(Field::LastNumber)?;
-        let durable = self.load_field(Field::DurableNumber)?;
+        let durable = self.recover_durable_number(last)?;
         let is_detaching = self.load_field(Field::IsDetaching)? != 0;
         // A killed process may have left the record of another write with this number.
         let unrecorded = self.load_field(Field::UnrecordedNumber)?;
@@ -163,6 +167,19 @@ impl WriteRing {
         Ok(Recovered { durable, writes, unrecorded_count, is_detaching })
     }
 
+    /// Completes a call of [`Self::free_writes`] that has stored its hash, but not its number.
+    fn recover_durable_number(&mut self, last: u64) -> Result<u64, GatewayError> {
+        let stored = self.load_field(Field::DurableNumber)?;
+        let ChainBase::DurableHash(hash) = self.load_chain_base() else { return Ok(stored) };
+        let word = self.memory.load_header_word(Field::DurableHash as u64);
+        let durable = (stored..=last).find(|&number| self.encode_hash(number, hash) == word);
+        let durable = durable.ok_or_else(|| {
+            GatewayError::InvalidState(format!("field DurableHash has the invalid value {word:#x}"))
+        })?;
+        self.store_field(Field::DurableNumber, durable);
+        Ok(durable)
+    }
+
     /// Returns the last write that may have completed, of the recovered ones up to `last`.
     pub fn recover_applied_number(&mut self, last: u64) -> u64 {
         let applied = self.load_field(Field::AppliedNumber).unwrap_or(last);
@@ -170,17 +187,35 @@ impl WriteRing {
         applied
     }
 
+    /// [`Self::recover_writes`] verifies the checksum of a hash.
     pub fn load_chain_base(&self) -> ChainBase {
+        let word = self.memory.load_header_word(Field::DurableHash as u64);
         match self.load_field(Field::DurableHash) {
             Ok(number) => ChainBase::LastUnhashedNumber(number),
-            Err(_) => self.load_durable_hash().map_or(ChainBase::Unknown, ChainBase::DurableHash),
+            Err(_) => ChainBase::DurableHash(WriteHash(word >> FIELD_CHECKSUM_BITS)),
         }
     }
 
-    /// Returns `None` in the memory of a gateway of format version 3, which computes no hashes.
-    fn load_durable_hash(&self) -> Option<WriteHash> {
-        let word = self.memory.load_header_word(Field::DurableHash as u64);
-        Some(WriteHash(word >> FIELD_CHECKSUM_BITS)).filter(|&hash| self.encode_hash(hash) == word)
+    /// Makes `hash` available to a resume before write `number` is sent. Returns false if the write
+    /// must wait, because its spare word holds the hash of an earlier write that is not durable.
+    pub fn try_record_sent_hash(&mut self, number: u64, hash: WriteHash) -> bool {
+        let first_unrecorded = self.get_first_unrecorded_number();
+        let Some(distance) = first_unrecorded.and_then(|first| number.checked_sub(first)) else {
+            return true;
+        };
+        if distance >= self.memory.get_spare_word_count().max(1) {
+            return false;
+        }
+        if let Some(offset) = self.memory.find_spare_word(number) {
+            self.memory.store_header_word(offset, hash.0);
+        }
+        true
+    }
+
+    /// For a write that was not sent, the result is a value that no owner has for `number`.
+    pub fn load_sent_hash(&self, number: u64) -> WriteHash {
+        let offset = self.memory.find_spare_word(number);
+        WriteHash(offset.map_or(0, |offset| self.memory.load_header_word(offset)))
     }
 
     /// Call it before any write up to `applied` completes.
@@ -210,18 +245,14 @@ impl WriteRing {
     pub fn free_writes(
         &mut self,
         durable: u64,
-        durable_hash: Option<WriteHash>,
+        durable_hash: WriteHash,
         first_retained: Option<Record>,
     ) {
-        if matches!(self.load_chain_base(), ChainBase::LastUnhashedNumber(last) if durable <= last)
+        if !matches!(self.load_chain_base(), ChainBase::LastUnhashedNumber(last) if durable <= last)
         {
-            self.store_field(Field::DurableNumber, durable);
-        } else {
-            // A kill between two of these stores must not leave a number with another write's hash.
-            self.store_durable_hash(None);
-            self.store_field(Field::DurableNumber, durable);
-            self.store_durable_hash(durable_hash);
+            self.store_durable_hash(durable, durable_hash);
         }
+        self.store_field(Field::DurableNumber, durable);
         self.free_records(durable, first_retained);
     }
 
@@ -323,13 +354,13 @@ impl WriteRing {
 
     /// A gateway of format version 3 keeps an ordinary field in this word, whose lowest bit is set.
     /// So a hash clears that bit, and sets the next one to make zeroed memory invalid.
-    fn encode_hash(&self, hash: WriteHash) -> u64 {
-        self.encode_field(Field::DurableHash, hash.0) & !0b01 | 0b10
+    fn encode_hash(&self, number: u64, hash: WriteHash) -> u64 {
+        let checksum = self.compute_checksum([number, hash.0].map(u64::to_le_bytes).as_flattened());
+        hash.0 << FIELD_CHECKSUM_BITS | u64::from(checksum as u16) & !0b01 | 0b10
     }
 
-    fn store_durable_hash(&mut self, hash: Option<WriteHash>) {
-        let word = hash.map_or(0, |hash| self.encode_hash(hash));
-        self.memory.store_header_word(Field::DurableHash as u64, word);
+    fn store_durable_hash(&mut self, number: u64, hash: WriteHash) {
+        self.memory.store_header_word(Field::DurableHash as u64, self.encode_hash(number, hash));
     }
 
     fn store_field(&mut self, field: Field, value: u64) {

@@ -1,6 +1,7 @@
 //! A cyclic address space whose pages get memory only while they are in use.
 //!
-//! The memory holds a header, a page table and then the frames. A page gets the lowest free frame,
+//! The memory holds a header, a page table, spare words up to the next aligned offset, and then the
+//! frames. A page gets the lowest free frame,
 //! so the allocated prefix is as long as the peak use, and a steady load makes no system call.
 
 use std::collections::BTreeSet;
@@ -12,6 +13,7 @@ use bytes::Bytes;
 /// The header's words have lower offsets.
 const PAGE_TABLE_OFFSET: u64 = 64;
 const ENTRY_BYTES: u64 = size_of::<u32>() as u64;
+const WORD_BYTES: u64 = size_of::<u64>() as u64;
 const FRAME_ALIGNMENT_BYTES: u64 = 4096;
 
 /// Sparse memory that survives its process, but not its host's boot. Stores take effect in order.
@@ -73,8 +75,23 @@ impl PagedMemory {
     }
 
     pub fn store_header_word(&mut self, offset: u64, word: u64) {
-        assert!(offset < PAGE_TABLE_OFFSET);
+        assert!(offset < PAGE_TABLE_OFFSET || offset >= self.get_page_table_end());
         self.memory.store_word(offset, word);
+    }
+
+    /// Returns the count of the header words after the page table. They are always allocated.
+    pub fn get_spare_word_count(&self) -> u64 {
+        (self.first_frame_offset - self.get_page_table_end()) / WORD_BYTES
+    }
+
+    /// Returns the offset of the spare word `index` modulo their count, or `None` if there is none.
+    pub fn find_spare_word(&self, index: u64) -> Option<u64> {
+        let index = index.checked_rem(self.get_spare_word_count())?;
+        Some(self.first_frame_offset - (index + 1) * WORD_BYTES)
+    }
+
+    fn get_page_table_end(&self) -> u64 {
+        PAGE_TABLE_OFFSET + self.entry_count * ENTRY_BYTES
     }
 
     /// Returns the lowest position that addresses the same byte as `position`.

@@ -155,7 +155,7 @@ proptest! {
                 Step::Append { .. } | Step::Free { .. } if !records.is_empty() => {
                     records.remove(0);
                     durable += 1;
-                    ring.free_writes(durable as u64, None, records.iter().find_map(|it| *it));
+                    ring.free_writes(durable as u64, WriteHash(0), records.iter().find_map(|it| *it));
                 }
                 Step::Restart => {
                     ring = memory.open_small_ring(SEED);
@@ -200,7 +200,7 @@ proptest! {
                     contents.drain(..write_count);
                     records.drain(..write_count);
                     durable += write_count as u64;
-                    ring.free_writes(durable, Some(WriteHash(durable)), records.first().copied());
+                    ring.free_writes(durable, WriteHash(durable), records.first().copied());
                 }
                 Step::ReleaseMemory => ring.release_memory(),
                 Step::Restart => {
@@ -210,11 +210,11 @@ proptest! {
             }
             let after = (durable, contents.clone());
             prop_assert_eq!(&recover_image(memory.get_content())?, &after);
-            prop_assert_eq!(ring.load_durable_hash(), Some(WriteHash(durable)));
+            prop_assert_eq!(ring.load_chain_base(), ChainBase::DurableHash(WriteHash(durable)));
             for image in memory.0.lock().crash_images.take().unwrap() {
-                let hash = TestMemory::from_content(image.clone()).open_small_ring(SEED).load_durable_hash();
+                let base = TestMemory::from_content(image.clone()).open_small_ring(SEED).load_chain_base();
                 let recovered = recover_image(image)?;
-                prop_assert!(hash.is_none_or(|hash| hash == WriteHash(recovered.0)));
+                prop_assert_eq!(base, ChainBase::DurableHash(WriteHash(recovered.0)));
                 prop_assert!(recovered == before || recovered == after, "{recovered:?}");
             }
         }
@@ -238,7 +238,7 @@ fn allocation_follows_the_retained_bytes_of_a_ring_that_is_never_empty() {
             number += 1;
             records.push_back(append_content(&mut ring, number, &content).unwrap());
             records.drain(..records.len().saturating_sub(retained_count));
-            ring.free_writes(number - records.len() as u64, None, records.front().copied());
+            ring.free_writes(number - records.len() as u64, WriteHash(0), records.front().copied());
         }
         let max_bytes = retained_count * payload_bytes + MIB;
         assert!(memory.get_allocated_bytes() <= max_bytes.max(earlier_bytes + MIB / 4));
@@ -246,7 +246,7 @@ fn allocation_follows_the_retained_bytes_of_a_ring_that_is_never_empty() {
         ring.release_memory();
         assert!(memory.get_allocated_bytes() <= max_bytes, "payload_bytes {payload_bytes}");
     }
-    ring.free_writes(number, None, None);
+    ring.free_writes(number, WriteHash(0), None);
     ring.release_memory();
     ring.release_memory();
     assert_eq!(memory.get_allocated_bytes(), HEADER_BYTES);
@@ -259,7 +259,7 @@ fn damaged_memory_is_refused_or_yields_the_same_writes() {
     let contents = [150, 0, 70, 120].map(|length| create_content(length as u64, length));
     let records: Vec<_> =
         (1..).zip(&contents).map(|(number, it)| append_content(&mut ring, number, it)).collect();
-    ring.free_writes(1, None, records[1]);
+    ring.free_writes(1, WriteHash(0), records[1]);
     let (image, expected) = (memory.get_content(), (1, contents[1..].to_vec()));
     assert_eq!(recover_image(image.clone()), Ok(expected.clone()));
     for index in 0..image.len() {
@@ -295,7 +295,7 @@ fn uncommitted_record_never_replaces_a_write_that_found_no_memory() {
     let mut image = memory.get_content();
     image[Field::FirstUnrecordedNumber as usize..][..8].fill(0);
     assert!(recover_image(image).is_err());
-    ring.free_writes(1, None, record);
+    ring.free_writes(1, WriteHash(0), record);
     assert_eq!(recover_image(memory.get_content()), Ok((1, vec![content])));
 }
 
@@ -308,7 +308,7 @@ fn memory_of_format_3_has_an_applied_number_and_no_hash() {
     // That release keeps a copy of `LastNumber` in the word of the hash.
     for last_number in 0..1 << 18 {
         ring.store_field(Field::DurableHash, last_number);
-        assert_eq!(ring.load_durable_hash(), None);
+        assert_eq!(ring.load_chain_base(), ChainBase::LastUnhashedNumber(last_number));
     }
 }
 
@@ -316,8 +316,8 @@ fn memory_of_format_3_has_an_applied_number_and_no_hash() {
 fn last_number_of_format_3_stays_until_a_later_write_is_durable() {
     let mut ring = TestMemory::default().create_small_ring();
     ring.store_field(Field::DurableHash, 2);
-    ring.free_writes(2, None, None);
+    ring.free_writes(2, WriteHash(0), None);
     assert_eq!(ring.load_chain_base(), ChainBase::LastUnhashedNumber(2));
-    ring.free_writes(3, Some(WriteHash(7)), None);
+    ring.free_writes(3, WriteHash(7), None);
     assert_eq!(ring.load_chain_base(), ChainBase::DurableHash(WriteHash(7)));
 }

@@ -1,6 +1,8 @@
 //! The stalls that a gateway's client sees. It must see no error.
 
+mod clones;
 mod sector_size;
+mod shared_memory;
 mod snapshot_holds;
 pub mod snapshot_leases;
 mod stalls;

@@ -1,13 +1,10 @@
 //! Limits, damage and outages that may delay a gateway's requests, but must not end its attachment.
 
-use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
-use parking_lot::Mutex;
-use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway, SharedMemory, StartMode};
+use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway, StartMode};
 use snapdisk_format::LogId;
 use snapdisk_format::keys::get_object_key;
 use snapdisk_nbd::option::ReplyType;
@@ -22,6 +19,7 @@ use snapdisk_server::ServerConfig;
 use snapdisk_store::StoreBackend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use super::shared_memory::TestMemory;
 use super::{GATEWAY_HOST, cut_off_store, open_socket, serve_socket};
 use crate::damaged_restore::{create_snapshot, disable_cache, write_block};
 use crate::harness::{BLOCK_BYTES, Cluster, create_block, run_cluster, run_configured_cluster};
@@ -280,32 +278,6 @@ fn acknowledged_write_to_a_block_that_is_damaged_later_waits_for_the_repair() {
     });
 }
 
-#[derive(Clone, Default)]
-struct TestMemory(Arc<Mutex<Vec<u8>>>);
-
-impl SharedMemory for TestMemory {
-    fn map_bytes(&mut self, _capacity_bytes: u64) -> io::Result<u64> {
-        Ok(self.0.lock().len() as u64)
-    }
-
-    fn set_allocated_bytes(&mut self, allocated_bytes: u64) -> io::Result<()> {
-        self.0.lock().resize(allocated_bytes as usize, 0);
-        Ok(())
-    }
-
-    fn read_bytes(&self, offset: u64, buffer: &mut [u8]) {
-        buffer.copy_from_slice(&self.0.lock()[offset as usize..][..buffer.len()]);
-    }
-
-    fn write_bytes(&mut self, offset: u64, data: &[u8]) {
-        self.0.lock()[offset as usize..][..data.len()].copy_from_slice(data);
-    }
-
-    fn store_word(&mut self, offset: u64, value: u64) {
-        self.write_bytes(offset, &value.to_ne_bytes());
-    }
-}
-
 /// Attaches `v0`, and kills the gateway after `workload`. Returns the mode that resumes it.
 async fn run_and_kill_gateway(
     cluster: &Cluster,
@@ -315,7 +287,7 @@ async fn run_and_kill_gateway(
     let (gateway, client, task) =
         start_gateway(cluster, "v0", StartMode::Resumable(memory.clone())).await;
     workload(&gateway, &client).await;
-    let content = TestMemory(Arc::new(Mutex::new(memory.0.lock().clone())));
+    let content = memory.copy_content();
     let mode = StartMode::Resume(gateway.get_resume_state(), Box::new(content));
     drop((gateway, client, task));
     cluster.sleep(0.1).await;

@@ -94,7 +94,11 @@ impl Round<'_> {
         let memory = Box::<SimulatedMemory>::default();
         let gateway = self.start_gateway(&name, StartMode::Resumable(memory.clone())).await?;
         memory.set_full(true);
-        gateway.connect_client().await?.write(0, create_block(NEW_VALUE)).await.ok()?;
+        let client = gateway.connect_client().await?;
+        client.write(0, create_block(NEW_VALUE)).await.ok()?;
+        // The resumed gateway must recognize this write if the next owner has it.
+        drop(client.write(BLOCK_BYTES, create_block(NEW_VALUE)));
+        self.cluster.runtime.sleep(DELIVERY_DELAY).await;
         let mode = StartMode::Resume(gateway.gateway.get_resume_state(), memory);
         drop(gateway);
         self.restart_volume_owner(&name).await?;
