@@ -17,7 +17,7 @@ A nonce, a process identifier or a boot identifier cannot tell the copies apart,
 
 Because of step 3, every write that the owner applies during a link comes from that link. So one comparison at `Open` covers all of the link's
 writes, flushes and reads, and its detach. The owner also no longer needs to ignore duplicates, and treats a repeated number as an error.
-`models/cloned-gateways.pml` has no error in 162,658 states, and each of its four weakened variants violates an assertion.
+`models/cloned-gateways.pml` has no error in 540,688 states, and each of its five weakened variants violates an assertion.
 
 | Option | Result |
 |---|---|
@@ -66,11 +66,50 @@ An independent test, by a model, then found two gaps.
   To the server this is a clean restart on one host. Only the host knows otherwise, because it still has the attachment's record, so it now requests a new name.
   The cost is a new name also after a kill between a detach and the removal of its record.
 
+## Writes without a record
+
+A resume could not recompute the hashes of writes that had found the state directory full, or any hash after a kill between the stores that replaced the
+ring's hash. It skipped the comparison for them. `clone_with_unrecorded_writes_is_not_resumed_after_the_originals_write` showed the effect: the clone was resumed on
+top of the original's write.
+
+| Option | Result |
+|---|---|
+| Refuse each resume that cannot compare | Not built. A sole gateway with a full state directory would lose its mount at nearly every kill. |
+| Keep one hash, and send one such write at a time | Not built. It allows 20 writes a second on a store with 50 ms. |
+| Derive the hash from the link instead of the content | Not built. A restored image sends its writes into the same dead link, and cannot tell that they never arrived. |
+| A larger header | Not built. It moves the frames under a gateway that reloads from `1360de2b`. |
+| **Keep the sent hashes in the padding after the page table** | The padding is always allocated, and has 53 words with the default write buffer. That many such writes are in flight. |
+
+A word needs no checksum: a stale value differs from the owner's hash, which is the right answer for a write that this copy never sent. Each link rehashes the writes that
+the owner lacks, since the resume has replaced them by empty ones. A write buffer within 0.25 MiB of 218.5 MiB, or of that plus a multiple of 256 MiB, leaves no word.
+Its resume is refused if the owner has such a write that the gateway did not know to be durable.
+
+The durable hash is now stored before its number, and its checksum includes that number. A resume finds the number that matches, so no kill leaves the hash unknown.
+
+## The export name
+
+The first rule asked for a new name while the host still had the attachment's record. Three tests showed a client reconnecting to the other copy's writes in spite of it:
+
+- SIGTERM removed the record, because an idle gateway took the end of its attachment for the answer to its own detach;
+- `host free` removed the record;
+- an image from between two attachments never had one.
+
+Now the host keeps its last attachment of each volume in a separate history, with a flag that only the owner's answer on the link of the detach sets. The name stays only if that attachment
+is the volume's latest, and has the flag. Having sent the detach is not enough, since a restored image sends it into a dead link. The cost is a new name after a detach whose answer was lost.
+Requiring an entry was rejected, because every name would then change at the upgrade, and at each restart of a container without a persistent record directory.
+
+## A lagging clone ends the replay
+
+If a failover loses one copy's unflushed write and the other copy links first, that one ends the replay. This was suspected of letting a flush succeed over the lost write, but tests
+found no such case. The first copy must open a link before it can flush or read. It then replays the write, or fails if the clone has written or detached.
+A plain reader in between misses an unsaved write after a failover, which the promises allow.
+
+A snapshot whose request preceded the failover also misses it, and succeeds. That remains: the write has left no durable trace, so the new owner sees the same as with a sole gateway that never made it.
+A durable count of links would not help, since an image has the link of its original. Only refusing every snapshot that overlaps the failover of an attached volume would.
+
 ## Limits
 
 - No server can know which copy is the original. The first to write survives. Until then both are the same gateway, and replace each
   other's links with a growing delay. Either can detach cleanly, which fails the other.
-- If a failover loses one copy's unflushed writes and the other copy links first, that one ends the replay. The first copy's flush
-  then replays or fails, but a snapshot in between lacks those writes.
-- A resume cannot recompute the hashes of writes that found the state directory full, or any hash after a kill between the two stores
-  that replace the ring's hash. It then skips the comparison for the affected retained writes only.
+- The writes that a gateway of `1360de2b` has numbered are never compared.
+- A host without a history entry for the volume, as after 1,024 other volumes, keeps the export name as before.

@@ -17,6 +17,6 @@ pub use abandoned_writes::{InheritedGuard, SpillFileFactory};
 pub use listener::Negotiation;
 pub use nbd_gateway::NbdGateway;
 pub use snapdisk_gateway::{
-    ClusterMatch, GatewayConfig, GatewayError, GatewayStatistics, HoldRegistry, ResumeState,
-    ServerDiscovery, SharedMemory, StartMode,
+    AttachmentHistory, ClusterMatch, GatewayConfig, GatewayError, GatewayStatistics, HoldRegistry,
+    ResumeState, ServerDiscovery, SharedMemory, StartMode,
 };

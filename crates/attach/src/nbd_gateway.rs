@@ -251,4 +251,9 @@ impl NbdGateway {
     pub async fn detach(&self) -> Result<(), GatewayError> {
         self.device.detach().await
     }
+
+    /// See [`QueuedDevice::is_detach_confirmed`].
+    pub fn is_detach_confirmed(&self) -> bool {
+        self.gateway.get_device().is_detach_confirmed()
+    }
 }

@@ -9,6 +9,7 @@ use async_trait::async_trait;
 use snapdisk_format::export::EndpointId;
 use snapdisk_format::snapshot_hold::SnapshotHold;
 use snapdisk_format::{AttachmentId, VolumeId};
+use snapdisk_protocol::gateway::LastAttachment;
 
 use crate::GatewayError;
 
@@ -25,6 +26,11 @@ pub trait HoldRegistry: Debug + Send + Sync {
     fn add_hold(&self, hold: SnapshotHold);
     fn list_dead_holds(&self, volume: VolumeId) -> Vec<SnapshotHold>;
     fn remove_hold(&self, hold: SnapshotHold);
+}
+
+/// A host's record of the last attachment of each volume, which outlives that attachment.
+pub trait AttachmentHistory: Debug + Send + Sync {
+    fn find_last_attachment(&self, volume: VolumeId) -> Option<LastAttachment>;
 }
 
 #[derive(Clone, Debug)]
@@ -49,9 +55,8 @@ pub struct GatewayConfig {
     pub dead_attachments: Vec<AttachmentId>,
     /// Without it, only an operator releases the hold of a snapshot's gateway that has died.
     pub hold_registry: Option<Arc<dyn HoldRegistry>>,
-    /// The volumes that this host has attached, and has not detached cleanly itself. They get a new
-    /// export name, since a clone with the same `endpoint` may have written to them and detached them.
-    pub undetached_volumes: Vec<VolumeId>,
+    /// Without it, an export name can pass to this attachment from one of a clone of this host.
+    pub history: Option<Arc<dyn AttachmentHistory>>,
     /// Limits the writes that are not yet durable. A single larger request is still accepted.
     pub write_buffer_bytes: u32,
     /// The gateway fails when a request has been incomplete for this long, and no earlier one has
@@ -86,7 +91,7 @@ impl GatewayConfig {
             is_forced: false,
             dead_attachments: Vec::new(),
             hold_registry: None,
-            undetached_volumes: Vec::new(),
+            history: None,
             write_buffer_bytes: 192 << 20,
             stall_timeout: Self::DEFAULT_STALL_TIMEOUT,
             attach_timeout: Duration::from_secs(30),

@@ -46,6 +46,7 @@ struct Status {
     device_size_bytes: Option<u64>,
     /// `Ok` after a clean detach.
     outcome: Option<Result<(), GatewayError>>,
+    is_detach_confirmed: bool,
     /// True once a detach or a failure has begun to answer every request with EIO.
     is_failing_requests: bool,
     failure_callback: Option<Box<dyn FnOnce() + Send>>,
@@ -166,6 +167,12 @@ impl<C: Completion> QueuedDevice<C> {
         self.wait_until_ended().await
     }
 
+    /// Reports whether the owner has answered this gateway's detach. After another successful
+    /// [`Self::detach`], a clone of the gateway may have written to the volume and detached it.
+    pub fn is_detach_confirmed(&self) -> bool {
+        self.status.lock().is_detach_confirmed
+    }
+
     pub async fn wait_until_ended(&self) -> Result<(), GatewayError> {
         self.status.wait_for(|status| status.outcome.clone()).await
     }
@@ -188,6 +195,13 @@ impl<C: Completion> QueuedDevice<C> {
         statistics.link_count += 1;
         statistics.replayed_write_count += replayed_write_count;
         Ok(replayed_write_count)
+    }
+
+    /// Call it if the current link's server reports the end of the attachment. A link of a clone would
+    /// have ended this link before, with another refusal.
+    pub(crate) fn confirm_sent_detach(&self) {
+        let is_detach_sent = self.queue.lock().is_detach_sent();
+        self.status.lock().is_detach_confirmed = is_detach_sent;
     }
 
     /// Waits for the next command, and returns it with its payload. Cancel-safe.

@@ -286,7 +286,7 @@ async fn try_create_attachment(
         is_forced,
         dead_attachments: config.dead_attachments.clone(),
         supports_single_writer: true,
-        needs_new_export_name: config.undetached_volumes.contains(&volume),
+        last_attachment: config.history.as_ref().and_then(|it| it.find_last_attachment(volume)),
     });
     config.is_attachment_requested.store(true, Ordering::Relaxed);
     Ok((Export::Volume { volume, attachment }, cluster.call_any_server(&servers, &call).await?))

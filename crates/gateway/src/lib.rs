@@ -25,7 +25,7 @@ mod supervisor;
 mod write_chain;
 mod write_ring;
 
-pub use config::{GatewayConfig, HoldRegistry, ServerDiscovery};
+pub use config::{AttachmentHistory, GatewayConfig, HoldRegistry, ServerDiscovery};
 pub use device::QueuedDevice;
 pub use error::GatewayError;
 pub use gateway::{Gateway, StartMode};

@@ -204,7 +204,12 @@ async fn receive_events(
                 completion.complete(convert_answer(&query, answer, payload));
             }
             Event::Servers(servers) => context.cluster.learn_servers(servers),
-            Event::End(refusal) => return Err(refusal.into()),
+            Event::End(refusal) => {
+                if refusal == Refusal::AttachmentEnded {
+                    context.device.confirm_sent_detach();
+                }
+                return Err(refusal.into());
+            }
             Event::WriteFailed { number, cause } => {
                 return Err(match context.device.fail_write(number) {
                     true => LinkError::WriteFailed(cause),

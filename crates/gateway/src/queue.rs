@@ -151,7 +151,12 @@ impl<C: Completion> RequestQueue<C> {
                 self.chain.append_hashed_write(digest, ring.load_sent_hash(write_number));
                 // A later write can wait for the spare word of this one.
                 let (completion, is_failed, arrival) = (None, false, self.tick);
-                self.flushes.push_back(PendingFlush { write_number, completion, is_failed, arrival });
+                self.flushes.push_back(PendingFlush {
+                    write_number,
+                    completion,
+                    is_failed,
+                    arrival,
+                });
             }
         }
         let arrival = self.tick;
@@ -222,6 +227,10 @@ impl<C: Completion> RequestQueue<C> {
     /// Returns true if the end of the attachment is expected, and loses nothing.
     pub fn is_drained(&self) -> bool {
         self.closed_at.is_some() && self.writes.is_empty() && self.queries.is_empty()
+    }
+
+    pub fn is_detach_sent(&self) -> bool {
+        self.cursor.is_detach_sent
     }
 
     /// Fails every queued and future request. No link may be used afterwards.

@@ -228,7 +228,15 @@ impl Attachment<'_> {
         }
         result?;
         self.options.records.record_detach(gateway);
+        self.update_history(gateway);
         Ok(())
+    }
+
+    /// A kernel device has no export name, so it needs no history.
+    fn update_history(&self, gateway: &NbdGateway) {
+        if self.options.socket.is_some() {
+            self.options.records.get_history().record_attachment(gateway);
+        }
     }
 }
 

@@ -1,7 +1,8 @@
 //! Small JSON files that other processes read at any time.
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use serde::Serialize;
@@ -18,4 +19,10 @@ pub fn replace_json_file(path: &Path, value: &impl Serialize) -> io::Result<File
     file.write_all(&serde_json::to_vec(value)?)?;
     fs::rename(temporary_path, path)?;
     Ok(file)
+}
+
+pub fn write_durably(directory: &Path, path: &Path, record: &impl Serialize) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+    replace_json_file(path, record)?.sync_all()?;
+    File::open(directory)?.sync_all()
 }

@@ -6,6 +6,7 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
 pub mod attach;
+mod attachment_history;
 mod cluster_access;
 mod error;
 mod identity;

@@ -1,10 +1,9 @@
 //! The attachments that this host has started and not ended. Unlike the state of a gateway, these
 //! records outlive a reboot, and prove to the volume's owner which attachment was this host's.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs;
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway};
@@ -12,8 +11,9 @@ use snapdisk_format::{AttachmentId, VolumeId};
 use snapdisk_protocol::gateway::Export;
 
 use super::identity::HostIdentity;
-use super::json_file::{read_json_file, replace_json_file};
+use super::json_file::{read_json_file, write_durably};
 use super::status::StatusPublisher;
+use crate::attachment_history::HistoryDirectory;
 use crate::cluster_access::ClusterAccess;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -38,6 +38,10 @@ impl RecordDirectory {
         let user_directory = dirs::state_dir().filter(|_| !rustix::process::geteuid().is_root());
         let default = user_directory.unwrap_or_else(|| "/var/lib".into()).join("snapdisk-attach");
         self.record_dir.clone().unwrap_or(default)
+    }
+
+    pub(crate) fn get_history(&self) -> HistoryDirectory {
+        HistoryDirectory(self.get_path().join("history"))
     }
 
     /// By default the status, which changes every second, is in memory.
@@ -148,10 +152,4 @@ impl RecordDirectory {
             tracing::warn!(%error, %attachment, "cannot remove the record of an attachment");
         }
     }
-}
-
-pub fn write_durably(directory: &Path, path: &Path, record: &impl Serialize) -> io::Result<()> {
-    DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
-    replace_json_file(path, record)?.sync_all()?;
-    File::open(directory)?.sync_all()
 }

@@ -209,7 +209,7 @@ async fn clients_cannot_call_as_peers_or_name_other_volumes_by_identifier() {
         is_forced: true,
         dead_attachments: Vec::new(),
         supports_single_writer: true,
-        needs_new_export_name: false,
+        last_attachment: None,
     };
     for call in [
         Call::Attach(request),

@@ -16,8 +16,8 @@ use snapdisk_protocol::gateway::EndpointId;
 use super::socket_mount::identify_private_mount;
 use crate::error::{IoContext, Result};
 use crate::identity::{BOOT_ID_PATH, get_host_name};
-use crate::json_file::read_json_file;
-use crate::record::{RecordDirectory, write_durably};
+use crate::json_file::{read_json_file, write_durably};
+use crate::record::RecordDirectory;
 use crate::socket_file::resolve_socket_path;
 
 /// Host names are not unique. A container often has no machine identifier, but only its kernel's.

@@ -33,7 +33,7 @@ pub fn create_config(options: &AttachOptions, mut servers: Vec<String>) -> Gatew
             &options.host,
             options.is_forced,
         ),
-        undetached_volumes: options.records.list_records().iter().map(|it| it.volume).collect(),
+        history: Some(Arc::new(options.records.get_history())),
         busy_poll_duration: options.busy_poll_duration,
         write_buffer_bytes: options.write_buffer_bytes,
         stall_timeout: options.stall_timeout,

@@ -185,6 +185,7 @@ impl Attachment<'_> {
         {
             Ok(gateway) => {
                 options.records.save_record(&gateway, &options.host);
+                self.update_history(&gateway);
                 Ok(gateway)
             }
             Err(cause) => {

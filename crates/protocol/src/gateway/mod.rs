@@ -68,9 +68,18 @@ pub struct AttachRequest {
     /// The gateway enforces [`Attached::is_single_writer`]. One of format version 3 does not.
     #[serde(default)]
     pub supports_single_writer: bool,
-    /// The export name must change, even if the last attachment ended cleanly at `endpoint`.
+    /// `None` if the host has no record of an attachment of this volume.
     #[serde(default)]
-    pub needs_new_export_name: bool,
+    pub last_attachment: Option<LastAttachment>,
+}
+
+/// The last attachment of a volume that a host has started. A clone of that host has the same
+/// endpoint, so the export name changes unless the host has itself ended the volume's latest attachment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastAttachment {
+    pub id: AttachmentId,
+    /// The owner has confirmed this host's clean detach.
+    pub is_detached: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

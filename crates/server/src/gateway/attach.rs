@@ -49,7 +49,10 @@ impl VolumeRequest for AttachVolume {
         } else if !is_forced {
             query_absent_connections(node, &cluster.peers, volume).await;
         }
-        let needs_new_export_name = self.0.needs_new_export_name;
+        // Each attach and detach changes the token, so a stale `latest_id` makes the attach fail.
+        let latest_id = volume.get_manifest().latest_attachment.as_ref().map(|latest| latest.id);
+        let needs_new_export_name = (self.0.last_attachment)
+            .is_some_and(|last| !last.is_detached || Some(last.id) != latest_id);
         let endpoint = endpoint.map(|id| GatewayEndpoint { id, needs_new_export_name });
         let attach = || volume.attach(attachment, holder.clone(), endpoint, token, displacement);
         let mut result = attach().await;

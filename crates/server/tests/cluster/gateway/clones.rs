@@ -32,7 +32,11 @@ impl Host {
     }
 
     /// Starts a gateway on the host `name`, with a copy of this host's state.
-    async fn resume_copy(&self, cluster: &Cluster, name: &'static str) -> Result<Self, GatewayError> {
+    async fn resume_copy(
+        &self,
+        cluster: &Cluster,
+        name: &'static str,
+    ) -> Result<Self, GatewayError> {
         let memory = self.memory.copy_content();
         let mode = StartMode::Resume(self.gateway.get_resume_state(), Box::new(memory.clone()));
         Self::start_gateway(cluster, name, mode, memory).await
@@ -109,7 +113,9 @@ fn original_fails_once_a_lagging_clone_has_written_or_detached() {
             let (original, clone) = finish_replay_with_lagging_clone(cluster).await;
             match is_detached {
                 true => clone.gateway.detach().await.unwrap(),
-                false => drop(clone.client.write(BLOCK_BYTES.into(), create_block(3)).await.unwrap()),
+                false => {
+                    drop(clone.client.write(BLOCK_BYTES.into(), create_block(3)).await.unwrap())
+                }
             }
             let requests = (original.client.flush(), original.client.read(0, BLOCK_BYTES));
             original.process.resume();
@@ -168,7 +174,8 @@ fn clone_with_unrecorded_writes_is_not_resumed_after_the_originals_write() {
 /// The writes outnumber the ring's hash slots, and the kills leave each count of them at the owner.
 #[test]
 fn sole_gateway_with_unrecorded_writes_is_resumed_at_any_time() {
-    for (delay_index, is_owner_killed) in (0..12).flat_map(|index| [(index, false), (index, true)]) {
+    for (delay_index, is_owner_killed) in (0..12).flat_map(|index| [(index, false), (index, true)])
+    {
         run_configured_cluster(2, disable_write_back, async |cluster| {
             let memory = TestMemory::with_max_bytes(FULL_MEMORY_BYTES);
             let host = Host::attach_volume(cluster, memory).await;

@@ -1,7 +1,9 @@
 //! Two gateways with the state of one attachment, as after a clone or a restore of a host's memory.
 
 use std::process::Command;
+use std::time::Duration;
 
+use rustix::process::Signal;
 use serde_json::Value;
 use snapdisk_nbd::Client;
 
@@ -25,8 +27,8 @@ async fn attach_and_copy_state(cluster: &Cluster) -> (Attachment, Client) {
 
 async fn copy_state(cluster: &Cluster) {
     let mut command = Command::new("sh");
-    let script = "cp -a state clone-state && mkdir clone-records && cp records/*.json clone-records \
-                  && rm -f s s.*";
+    let script = "cp -a state clone-state && cp -a records clone-records \
+                  && rm -rf s s.* clone-records/status clone-records/sockets";
     command.current_dir(cluster.get_directory()).args(["-c", script]);
     run_command(command).await.expect_success();
 }
@@ -84,6 +86,83 @@ async fn outdated_copy_gets_a_new_export_name_after_the_originals_clean_detach()
     assert!(clone.process.terminate().await.success());
     let restarted = attach_volume(&cluster, CLONE_ARGUMENTS).await;
     assert_eq!(restarted.uri.export_name, clone.uri.export_name);
+}
+
+#[tokio::test]
+async fn outdated_copy_gets_a_new_export_name_after_sigterm() {
+    let mut cluster = start_cluster(1, "").await;
+    let (mut original, client) = attach_and_copy_state(&cluster).await;
+    let mut clone = attach_volume(&cluster, CLONE_ARGUMENTS).await;
+    clone.process.pause();
+    write_chunk(&client, 0, 2).await;
+    assert!(original.process.terminate().await.success());
+    // The clone then begins its detach before it learns that the attachment has ended.
+    cluster.servers[0].process.pause();
+    clone.process.send_signal(Signal::TERM);
+    clone.process.resume();
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    cluster.servers[0].process.resume();
+    clone.process.wait_for_exit().await;
+    let restarted = attach_volume(&cluster, CLONE_ARGUMENTS).await;
+    assert_ne!(restarted.uri.export_name, original.uri.export_name);
+}
+
+#[tokio::test]
+async fn outdated_copy_gets_a_new_export_name_after_host_free() {
+    let cluster = start_cluster(1, "").await;
+    let (mut original, client) = attach_and_copy_state(&cluster).await;
+    write_chunk(&client, 0, 2).await;
+    assert!(original.process.terminate().await.success());
+    // The first call removes the state, and the second the record.
+    for _ in 0..2 {
+        let command = "host free --all --state-dir clone-state --record-dir clone-records";
+        cluster.run_cli(command).await.expect_success();
+    }
+    let clone = attach_volume(&cluster, CLONE_ARGUMENTS).await;
+    assert_ne!(clone.uri.export_name, original.uri.export_name);
+}
+
+#[tokio::test]
+async fn image_from_between_two_attachments_gets_a_new_export_name() {
+    let cluster = start_cluster(1, "").await;
+    let mut first = attach_volume(&cluster, "work --socket s").await;
+    assert!(first.process.terminate().await.success());
+    copy_state(&cluster).await;
+    let mut second = attach_volume(&cluster, "work --socket s").await;
+    assert_eq!(second.uri.export_name, first.uri.export_name);
+    write_chunk(&second.connect_client().await, 0, 1).await;
+    assert!(second.process.terminate().await.success());
+    let clone = attach_volume(&cluster, CLONE_ARGUMENTS).await;
+    assert_ne!(clone.uri.export_name, first.uri.export_name);
+}
+
+/// The clone has booted from a copy of the original's disk, which by mistake contains `--host-id`.
+#[tokio::test]
+async fn copied_host_id_replaces_only_an_absent_gateway_whose_flush_then_fails() {
+    let mut cluster = start_cluster(1, "").await;
+    let mut original = attach_volume(&cluster, "work --socket s --host-id copied").await;
+    let client = original.connect_client().await;
+    assert!(try_save_chunk(&client, 0, 1).await);
+    let mut command = Command::new("sh");
+    let script = r#"mkdir clone-records && cd records && for name in *.json; do
+        sed 's/"boot_id":"[^"]*"/"boot_id":"clone"/' $name >../clone-records/$name; done"#;
+    command.current_dir(cluster.get_directory()).args(["-c", script]);
+    run_command(command).await.expect_success();
+    let arguments = format!("{CLONE_ARGUMENTS} --host-id copied").replace("socket s", "socket t");
+    cluster.run_cli(&format!("attach {arguments}")).await.expect_failure("is still connected");
+
+    // After a failover, no server can tell the paused original from a host that has rebooted.
+    write_chunk(&client, 0, 2).await;
+    original.process.pause();
+    cluster.servers[0].process.kill();
+    cluster.servers[0].restart().await;
+    let clone = attach_volume(&cluster, &arguments).await;
+    assert_ne!(clone.uri.export_name, original.uri.export_name);
+    let flush = client.flush();
+    original.process.resume();
+    flush.await.unwrap_err();
+    original.expect_failure("the attachment was ended").await;
+    expect_chunk(&clone.connect_client().await, 0, 1).await;
 }
 
 #[tokio::test]
