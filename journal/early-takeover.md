@@ -1,5 +1,7 @@
 # Takeover without the lease wait
 
+Superseded by [Confirming replies with peers](peer-confirmations.md).
+
 ## Problem
 
 Every crash stalled its attached volumes for 1.9 to 2.8 s, of which 1.6 s was the wait for the lease. A replicated

@@ -1,5 +1,7 @@
 # Late acquisitions waited for an expired lease again
 
+Superseded by [Confirming replies with peers](peer-confirmations.md).
+
 **Found by** an independent test, by a model. With a lease of 10 s and 256 unattached volumes, connections waited for another lease
 5 s after it had expired.
 

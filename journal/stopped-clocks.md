@@ -1,5 +1,7 @@
 # A replaced server whose clock had stopped
 
+Superseded by [Confirming replies with peers](peer-confirmations.md).
+
 ## Who found it, and how it showed
 
 The manual listed it as an assumption, and an independent test of the promises, by a model, showed it on real

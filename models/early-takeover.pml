@@ -1,5 +1,8 @@
 /* Takeover without the lease wait. One volume passes from server 0 to server 1, and on to server 2.
  *
+ * These are the rules of format version 3, which apply until version 4 is active. An upgraded server follows the subset
+ * without exclusive attachments. `peer-confirmations.pml` has the rules that replace the waits for a lease.
+ *
  * Any log may be closed at any time, so no rule depends on the evidence that its server has exited.
  * The server keeps its lease and its grants until they expire, and is never told. Timers count ticks,
  * without clock drift, and start at the close, since a server that always renews can do the most.

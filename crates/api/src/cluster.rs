@@ -18,7 +18,7 @@ pub struct ClusterStatus {
     pub waiting_logs: Vec<WaitingLog>,
 }
 
-/// The `replicated` volumes of a failed server that cannot be taken over yet.
+/// The volumes of a failed server that cannot be taken over yet.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct WaitingLog {
     /// The name of the failed server.
@@ -26,6 +26,9 @@ pub struct WaitingLog {
     pub volume_count: u64,
     /// The servers whose replica disks may have the only copy of saved writes.
     pub awaited_servers: Vec<String>,
+    /// Instead, `awaited_servers` is the peer set of `owner`, of which any one member suffices.
+    #[serde(default)]
+    pub is_awaiting_fence: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

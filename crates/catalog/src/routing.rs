@@ -124,6 +124,10 @@ pub async fn edit_ownerless_volume(
         if edit.needs_unused_volume() && !manifest.connections.is_empty() {
             break;
         }
+        // Only an owner can fence the server that the gateway may still read from.
+        if manifest.confirming_log.is_some() && next.ends_attachment(manifest) {
+            break;
+        }
         if conflict_count >= MAX_BATCHABLE_CONFLICT_COUNT && edit.is_batchable() {
             runtime.mark_coverage("catalog_edit_contended");
             break;

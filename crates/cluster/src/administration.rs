@@ -21,6 +21,7 @@ use crate::error::OwnerError;
 use crate::failure_detection::FailureDetector;
 use crate::membership::Membership;
 use crate::node::Node;
+use crate::peer_sets::Fencer;
 use crate::peers::Peers;
 use crate::placement::drain::Drain;
 use crate::placement::moves::MoveVolume;
@@ -77,6 +78,7 @@ pub struct Administration {
     failure_detector: Arc<FailureDetector>,
     router: Arc<VolumeRouter>,
     upgrader: Arc<FormatUpgrader>,
+    fencer: Arc<Fencer>,
 }
 
 impl Administration {
@@ -87,6 +89,7 @@ impl Administration {
         failure_detector: &Arc<FailureDetector>,
         router: &Arc<VolumeRouter>,
         upgrader: &Arc<FormatUpgrader>,
+        fencer: &Arc<Fencer>,
     ) -> Arc<Self> {
         Arc::new(Self {
             node: node.clone(),
@@ -95,6 +98,7 @@ impl Administration {
             failure_detector: failure_detector.clone(),
             router: router.clone(),
             upgrader: upgrader.clone(),
+            fencer: fencer.clone(),
         })
     }
 
@@ -105,11 +109,15 @@ impl Administration {
             .buffered(MAX_CONCURRENT_QUERIES)
             .collect()
             .await;
-        let unreachable_members = (members.iter().zip(&servers))
+        let unreachable_members: Vec<_> = (members.iter().zip(&servers))
             .filter(|(_, server)| server.state == ServerState::Unreachable)
             .map(|(member, _)| member.clone())
             .collect();
-        let waiting_logs = list_waiting_logs(&self.node.store, unreachable_members).await?;
+        let (mut waiting_logs, unfenced_logs) = futures::try_join!(
+            list_waiting_logs(&self.node.store, unreachable_members.clone()),
+            self.fencer.list_awaited_logs(unreachable_members)
+        )?;
+        waiting_logs.extend(unfenced_logs.into_iter().map(|(_, log)| log));
         // A restarted server is listed twice until its previous log has been reclaimed.
         let get_key = |server: &ServerStatus| (server.name.clone(), server.nbd_address.clone());
         servers.sort_by_key(|server| (get_key(server), server.state == ServerState::Unreachable));
@@ -129,7 +137,15 @@ impl Administration {
         name: &str,
     ) -> Result<LostServerReport, ApiError> {
         let members = self.membership.refresh_members().await?;
-        declare_lost_server(&self.node, &self.peers, members.to_vec(), request_id, name).await
+        declare_lost_server(
+            &self.node,
+            &self.peers,
+            &self.fencer,
+            members.to_vec(),
+            request_id,
+            name,
+        )
+        .await
     }
 
     /// Moves all volumes off a server, which then takes none until it restarts. All attempts with

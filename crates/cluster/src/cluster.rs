@@ -26,6 +26,7 @@ use crate::membership::member_names::{require_unused_name, revoke_earlier_logs};
 use crate::membership::{Membership, add_member};
 use crate::monitor::MemberMonitor;
 use crate::node::{Node, NodeEnvironment};
+use crate::peer_sets::{Fencer, PeerSelector, PeerStreams};
 use crate::peers::Peers;
 use crate::placement::Placer;
 use crate::placement::balancing::Balancer;
@@ -62,6 +63,7 @@ pub struct ClusterParts {
     pub settings: Arc<SettingsManager>,
     pub administration: Arc<Administration>,
     pub bucket_copy: Arc<BucketCopy>,
+    fencer: Arc<Fencer>,
     monitor: Arc<MemberMonitor>,
     path_monitor: Arc<PathMonitor>,
     balancer: Arc<Balancer>,
@@ -98,19 +100,22 @@ impl ClusterParts {
         let identity = Identity::new(&node, &membership, identity_timeout, copied_logs);
         let peers = Peers::new(&node, &identity, handlers);
         let failure_detector = FailureDetector::new(&node, &membership, &identity, &peers);
+        let fencer = Fencer::new(&node, &membership, &identity, &peers);
         let sampler = LoadSampler::new(&node, &membership, &peers);
-        let placer = Placer::new(&node, &membership, &peers, &failure_detector, &sampler);
+        let placer = Placer::new(&node, &membership, &peers, &failure_detector, &sampler, &fencer);
         let mover = Mover::new(&node, &membership, &peers, &failure_detector, &sampler);
         let router =
             VolumeRouter::new(&node, &membership, &peers, &failure_detector, &placer, &mover);
         let evictor = Evictor::new(&node, &membership, &peers);
-        let recovery = Recovery::new(&node, &membership, &peers, &failure_detector, &sampler);
+        let recovery =
+            Recovery::new(&node, &membership, &peers, &failure_detector, &sampler, &fencer);
         let replica_sets = ReplicaSets::new(&node, &membership, &peers);
         let drainer = Drainer::new(&node, &membership, &sampler, &mover, &replica_sets);
         let settings = SettingsManager::new(&node, record);
         let upgrader = FormatUpgrader::new(&node, &membership, &peers, record, &settings);
         handlers.register_handler(&node);
         handlers.register_handler(&peers);
+        handlers.register_handler(&PeerStreams::new(&node, &identity));
         handlers.register_handler(&placer);
         handlers.register_handler(&mover);
         handlers.register_handler(&drainer);
@@ -122,6 +127,7 @@ impl ClusterParts {
                 &failure_detector,
                 &router,
                 &upgrader,
+                &fencer,
             ),
             monitor: MemberMonitor::new(&node, &membership, &failure_detector, &evictor, &recovery),
             path_monitor: PathMonitor::new(&node, &peers, &sampler),
@@ -137,6 +143,7 @@ impl ClusterParts {
             mover,
             router,
             settings,
+            fencer,
             drainer,
             replica_sets,
             upgrader,
@@ -210,6 +217,11 @@ impl Cluster {
             runtime.spawn(self.balancer.clone().release_idle_volumes()),
             runtime.spawn(self.balancer.clone().rebalance_volumes()),
             runtime.spawn(self.replica_sets.clone().monitor_peers()),
+            runtime.spawn(PeerSelector::maintain_sets(
+                self.node.clone(),
+                self.membership.clone(),
+                self.peers.clone(),
+            )),
             runtime.spawn(self.path_monitor.clone().monitor_paths()),
             runtime.spawn(self.drainer.clone().move_remaining_volumes()),
         ];
@@ -263,6 +275,7 @@ impl Cluster {
             let engine = self.node.get_latest_engine();
             self.identity.record_own_log(engine.get_incarnation().log);
             self.replica_sets.install_provider(&engine);
+            self.fencer.install_fencer(&engine);
             engine.wait_until_fenced().await;
             tracing::warn!(log = %engine.get_incarnation().log, "fenced; rejoining as a new incarnation");
             let mut earlier_logs = engine.list_earlier_logs();

@@ -25,6 +25,8 @@ pub struct NodeConfig {
 pub struct ClusterConfig {
     /// The members of a replica set are in different ones. `None` for the server's name.
     pub failure_domain: Option<String>,
+    /// The number of other servers in this server's peer set, if the cluster has that many.
+    pub confirming_peer_count: usize,
     /// The period at which the member list is read from the store.
     pub member_refresh_interval: Duration,
     /// The period at which a monitor pings a member.
@@ -63,6 +65,7 @@ impl Default for ClusterConfig {
     fn default() -> Self {
         Self {
             failure_domain: None,
+            confirming_peer_count: 3,
             member_refresh_interval: Duration::from_secs(2),
             monitor_interval: Duration::from_millis(500),
             peer_timeout: Duration::from_millis(750),

@@ -73,9 +73,9 @@ impl From<VolumeError> for OwnerError {
             VolumeError::Released | VolumeError::Fenced => return Self::create_retry(error),
             VolumeError::Object(error) => return error.into(),
             VolumeError::Attached { .. } | VolumeError::InUse => ErrorCode::InUse,
-            VolumeError::ReplayPending | VolumeError::ConnectionExpected { .. } => {
-                ErrorCode::Unavailable
-            }
+            VolumeError::ReplayPending
+            | VolumeError::Unfenced(_)
+            | VolumeError::ConnectionExpected { .. } => ErrorCode::Unavailable,
             VolumeError::OutOfRange { .. } => ErrorCode::InvalidArgument,
             _ => ErrorCode::FailedPrecondition,
         };

@@ -136,10 +136,13 @@ impl VolumeRouter {
             let request = request.clone();
             async move { self.execute_at(&location, id, request).await }
         };
-        let routing = self.route(id, manifest, if_ownerless, execute);
+        let mut last_cause = String::new();
+        let routing = self.route_with_cause(id, manifest, if_ownerless, execute, &mut last_cause);
         let result = self.node.runtime.timeout(self.node.config.request_timeout, routing).await;
         result.map_err(|timeout| {
-            ApiError::new(ErrorCode::Unavailable, format!("the request to volume {id} {timeout}"))
+            let separator = if last_cause.is_empty() { "" } else { ": " };
+            let message = format!("the request to volume {id} {timeout}{separator}{last_cause}");
+            ApiError::new(ErrorCode::Unavailable, message)
         })?
     }
 
@@ -152,6 +155,18 @@ impl VolumeRouter {
         manifest: Option<Versioned<Manifest>>,
         if_ownerless: IfOwnerless,
         attempt: impl Fn(VolumeLocation) -> F,
+    ) -> Result<Routed<T>, ApiError> {
+        self.route_with_cause(id, manifest, if_ownerless, attempt, &mut String::new()).await
+    }
+
+    /// Like [`Self::route`], and stores the cause of each retry in `last_cause`.
+    async fn route_with_cause<T, F: Future<Output = Result<T, OwnerError>>>(
+        &self,
+        id: VolumeId,
+        manifest: Option<Versioned<Manifest>>,
+        if_ownerless: IfOwnerless,
+        attempt: impl Fn(VolumeLocation) -> F,
+        last_cause: &mut String,
     ) -> Result<Routed<T>, ApiError> {
         let mut state = RouteState {
             id,
@@ -169,6 +184,7 @@ impl VolumeRouter {
                 Err(OwnerError::Retry(cause)) => {
                     self.node.runtime.mark_coverage("route_retried");
                     tracing::debug!(volume = %id, cause, "routing a request again");
+                    *last_cause = cause;
                 }
             }
             if let Some(watch) = state.suspect.clone() {

@@ -16,6 +16,8 @@ pub enum Feature {
     FixedSectorSize,
     /// [`crate::manifest::InheritedSettings::is_single_writer`].
     SingleWriter,
+    /// Peer sets, their fence, and [`crate::manifest::Manifest::confirming_log`].
+    PeerConfirmation,
 }
 
 /// A request needs a [`Feature`] whose format version the cluster has not activated.
@@ -56,6 +58,7 @@ impl Feature {
             Self::DefaultDurability => 4,
             Self::FixedSectorSize => 4,
             Self::SingleWriter => 4,
+            Self::PeerConfirmation => 4,
         }
     }
 }

@@ -47,6 +47,10 @@ pub fn get_replica_set_key(log: LogId) -> String {
     format!("logs/{log}/replica-set")
 }
 
+pub fn get_peer_set_key(log: LogId) -> String {
+    format!("logs/{log}/peer-set")
+}
+
 pub fn get_log_state_key(log: LogId) -> String {
     format!("logs/{log}/state")
 }

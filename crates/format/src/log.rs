@@ -5,6 +5,7 @@
 //! cover their offsets.
 
 mod gateway_position;
+pub mod peer_set;
 pub mod replication;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use self::peer_set::{FenceStatus, PeerSet};
 use self::replication::{ReplicaMember, ReplicaSet, Replication, Tail};
 use crate::block::{MAX_STORED_BLOCK_LENGTH, ObjectBuilder, VerifiedBlock};
 use crate::envelope::{self, Record};
@@ -74,6 +76,12 @@ pub struct LogState {
     /// state. It changes after the store has all records of the previous set, and before that state.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replica_set_copy: Option<ReplicaSet>,
+    /// In an incarnation's `store` log: the servers that confirm the replies of its marked volumes.
+    /// Frozen once the log leaves the phase `Open`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub peer_set: Option<PeerSet>,
+    #[serde(default, skip_serializing_if = "FenceStatus::is_pending")]
+    pub fence_status: FenceStatus,
 }
 
 impl LogState {

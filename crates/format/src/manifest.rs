@@ -83,6 +83,10 @@ pub struct Manifest {
     /// The owner has stopped serving, and `spill` has all of its writes. So a takeover loses none.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_epoch_complete: bool,
+    /// The mark: the incarnation whose peer set may confirm replies. That of an earlier owner stays
+    /// until its set is fenced, or until the attachment's gateway has left it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub confirming_log: Option<crate::LogId>,
     /// Live and retired snapshots, in ascending order of identifier.
     pub snapshots: Vec<Snapshot>,
     pub last_snapshot_id: SnapshotId,
@@ -165,6 +169,7 @@ impl Manifest {
             latest_attachment: None,
             connections: Vec::new(),
             is_epoch_complete: false,
+            confirming_log: None,
             snapshots: Vec::new(),
             last_snapshot_id: SnapshotId::default(),
             origin: None,

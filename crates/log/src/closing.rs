@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::future;
+use snapdisk_format::log::peer_set::FenceStatus;
 use snapdisk_format::log::{LogPhase, LogState, SEAL_LENGTH, convert_to_milliseconds};
 use snapdisk_format::{EntryNumber, LogId, keys};
 use snapdisk_records::{ObjectError, SwapOutcome, Versioned};
@@ -135,7 +136,11 @@ pub async fn close_own_log(
 ) -> Result<(), ObjectError> {
     let mut state = read_log_state(store, log).await?;
     while matches!(state.phase, LogPhase::Open | LogPhase::Revoked) {
-        state = swap_phase(runtime, store, log, &state, LogPhase::Sealing).await?;
+        let (phase, fence_status) = (LogPhase::Sealing, FenceStatus::Complete);
+        let next = LogState { phase, fence_status, ..state.value.clone() };
+        let (SwapOutcome::Applied(current) | SwapOutcome::Superseded(current)) =
+            swap_state(runtime, store, log, &state, next).await?;
+        state = current;
     }
     close_log(runtime, store, log, state, runtime.now()).await.map(drop)
 }

@@ -5,8 +5,6 @@ use std::time::Duration;
 #[derive(Clone, Debug)]
 pub struct LogConfig {
     pub lease_duration: Duration,
-    /// The lease or the grants replace the confirmation of a reply.
-    pub is_clock_trusted: bool,
     /// The average time between the entries of a busy log.
     pub entry_interval: Duration,
     pub max_entries_in_flight: usize,

@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use snapdisk_format::replication::ReplicaSet;
 use snapdisk_format::{EntryNumber, LogId, RecordNumber, VolumeId};
 use snapdisk_runtime::{Instant, Runtime, Watch};
 use snapdisk_store::Store;
@@ -30,7 +31,7 @@ pub struct Log {
     id: LogId,
     pub(crate) ownership: Ownership,
     /// Shared by both logs of an incarnation.
-    pub(crate) set_copy: Arc<SetCopy>,
+    pub(crate) set_copy: Arc<SetCopy<ReplicaSet>>,
     has_evicted_records: Watch<bool>,
     is_backlog_paced: AtomicBool,
     sources: Mutex<BTreeMap<VolumeId, Weak<dyn RecordSource>>>,

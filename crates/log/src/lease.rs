@@ -1,4 +1,4 @@
-//! The period in which no other server acquires this server's volumes, exclusive attachments aside.
+//! The period in which other servers close this server's log only if it refuses connections.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;

@@ -4,6 +4,7 @@ mod cleanup;
 mod closing;
 mod config;
 mod entry_copy;
+pub mod fence;
 mod handle;
 mod interface;
 pub mod lease;
@@ -19,6 +20,7 @@ pub mod recovery;
 mod renewal;
 pub mod replay;
 pub mod replication;
+mod retried_writes;
 mod set_copy;
 mod start;
 mod state;
@@ -34,8 +36,9 @@ pub use self::interface::{
 };
 pub use self::progress::LogPositions;
 pub use self::quorums::PEER_COUNT;
+pub use self::retried_writes::retry_write;
 pub use self::start::start_log;
-pub use self::store_writes::{repair_owned_record, retry_write};
+pub use self::store_writes::repair_owned_record;
 
 /// The steps of a takeover. Any number of servers may run them at once, and each may stop at any
 /// point.

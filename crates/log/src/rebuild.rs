@@ -188,6 +188,8 @@ async fn rebuild_log_state(
             summaries: Vec::new(),
             replication,
             replica_set_copy: None,
+            peer_set: None,
+            fence_status: Default::default(),
         };
         runtime.record_event(&snapdisk_records::events::DAMAGED_RECORD_REPLACED);
         runtime.mark_coverage("log_state_rebuilt");

@@ -2,12 +2,14 @@
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use snapdisk_format::log::{LogPhase, LogState};
+use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{EntryNumber, LogId, VolumeId};
 use snapdisk_records::{ObjectError, advance_version_record, list_complete_index, read_manifest};
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
 use crate::cleanup::{compute_cleanup_start, delete_entries};
+use crate::fence::find_unfenced_set;
 use crate::rebuild::{read_or_rebuild_closed_state, read_or_rebuild_log_state};
 use crate::recovery::{MAX_CONCURRENT_READS, read_closed_log};
 use crate::state::swap_phase;
@@ -21,7 +23,16 @@ pub async fn reclaim_log(
 ) -> Result<Vec<VolumeId>, ObjectError> {
     let mut state = read_or_rebuild_closed_state(runtime, store, log).await?;
     while state.phase != LogPhase::Reclaimed {
+        let is_unfenced = find_unfenced_set(store, log, &state).await?.is_some();
         let dependents = match read_closed_log(store, log, &state).await?.list_volumes() {
+            // A reclaimed log counts as fenced, and a marked volume need not have a record.
+            _ if is_unfenced => {
+                runtime.mark_coverage("unfenced_log_scanned");
+                let is_dependent = |manifest: &Manifest| {
+                    needs_entries(manifest, log) || manifest.confirming_log == Some(log)
+                };
+                scan_manifests(store, &state, is_dependent).await?
+            }
             Some(mut volumes) => {
                 // A volume that references a retained entry may have no record after the trim point.
                 if !state.retained_entries.is_empty() {
@@ -33,7 +44,7 @@ pub async fn reclaim_log(
             }
             None => {
                 runtime.mark_coverage("closed_log_damaged");
-                find_dependents_of_damaged_log(store, log, &state).await?
+                scan_manifests(store, &state, |manifest| needs_entries(manifest, log)).await?
             }
         };
         if !dependents.is_empty() {
@@ -48,19 +59,19 @@ pub async fn reclaim_log(
     Ok(Vec::new())
 }
 
-/// The volumes with a record in a damaged log are unknown, so every manifest has to be read before
-/// the log is reclaimed. The volumes of `state` go first, since they usually make that unnecessary.
-async fn find_dependents_of_damaged_log(
+/// Reads every manifest, for a log whose dependents are unknown. The volumes of `state` go first,
+/// since they usually make the rest unnecessary.
+async fn scan_manifests(
     store: &Store,
-    log: LogId,
     state: &LogState,
+    is_dependent: impl Fn(&Manifest) -> bool + Copy,
 ) -> Result<Vec<VolumeId>, ObjectError> {
-    let dependents = find_dependents(store, log, state.volumes.clone()).await?;
+    let dependents = filter_volumes(store, state.volumes.clone(), is_dependent).await?;
     if !dependents.is_empty() {
         return Ok(dependents);
     }
     let indexed = list_complete_index(store).await?.into_iter().map(|entry| entry.volume).collect();
-    find_dependents(store, log, indexed).await
+    filter_volumes(store, indexed, is_dependent).await
 }
 
 /// Returns those of `volumes` whose manifests name `log` as their owner's or for replay. A
@@ -70,6 +81,20 @@ pub async fn find_dependents(
     log: LogId,
     volumes: Vec<VolumeId>,
 ) -> Result<Vec<VolumeId>, ObjectError> {
+    filter_volumes(store, volumes, |manifest| needs_entries(manifest, log)).await
+}
+
+fn needs_entries(manifest: &Manifest, log: LogId) -> bool {
+    let is_owner = manifest.get_owner_log() == Some(log);
+    let is_replayed = manifest.replay.iter().any(|source| source.log == log);
+    is_owner || is_replayed
+}
+
+async fn filter_volumes(
+    store: &Store,
+    volumes: Vec<VolumeId>,
+    is_dependent: impl Fn(&Manifest) -> bool + Copy,
+) -> Result<Vec<VolumeId>, ObjectError> {
     let find_dependent = |volume| async move {
         let manifest = match read_manifest(store, volume).await {
             Err(ObjectError::Missing { .. } | ObjectError::Corrupt { .. }) => {
@@ -77,9 +102,7 @@ pub async fn find_dependents(
             }
             result => result?,
         };
-        let is_owner = manifest.get_owner_log() == Some(log);
-        let is_replayed = manifest.replay.iter().any(|source| source.log == log);
-        if is_owner || is_replayed {
+        if is_dependent(&manifest) {
             return Ok(Some(volume));
         }
         // Otherwise a rollback to a version that needs the log would go undetected.

@@ -1,6 +1,6 @@
 //! Reading the batch records of a closed log, without its data.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use snapdisk_format::log::{
     BatchRecord, EntryMetadata, EntrySummary, LogPhase, LogState, SEAL_LENGTH,
 };
 use snapdisk_format::{
-    DecodeError, EntryNumber, Epoch, LogId, ObjectId, VolumeId, WriteSequence, keys,
+    DecodeError, EntryNumber, Epoch, Feature, LogId, ObjectId, VolumeId, WriteSequence, keys,
 };
 use snapdisk_records::ObjectError;
 use snapdisk_runtime::{Instant, Runtime};
@@ -30,7 +30,6 @@ const METADATA_READ_BYTES: u64 = 8 << 10;
 const INDEX_READ_BYTES: u64 = 64 << 10;
 /// The volumes of a dead server are acquired within about this long of each other.
 const CACHE_RETENTION: Duration = Duration::from_secs(3);
-const MAX_LEASE_EXPIRY_COUNT: usize = 1024;
 
 #[derive(Default)]
 pub struct ClosedLog {
@@ -122,13 +121,20 @@ impl ClosedLog {
 
 type SharedRead = Shared<BoxFuture<'static, Result<Arc<ClosedLog>, ObjectError>>>;
 
+/// Returns for how long after a read of the closed `state` its volumes must not change. Only a server
+/// of format version 3 can reply under its lease alone, so that wait ends with their upgrade.
+pub fn get_acquisition_delay(store: &Store, state: &LogState) -> Duration {
+    match store.is_feature_active(Feature::PeerConfirmation) {
+        true => Duration::ZERO,
+        false => state.get_remaining_lease(),
+    }
+}
+
 /// Lets the volumes that replay the same log share one read of it.
 pub struct ClosedLogCache {
     runtime: Runtime,
     store: Store,
     reads: Arc<Mutex<BTreeMap<LogId, CachedLog>>>,
-    /// The most recent first. They outlast `reads`, so that this server awaits each lease only once.
-    lease_expiries: Mutex<VecDeque<(LogId, Instant)>>,
 }
 
 #[derive(Clone)]
@@ -140,14 +146,14 @@ struct CachedLog {
 
 impl ClosedLogCache {
     pub fn new(runtime: Runtime, store: Store) -> Self {
-        Self { runtime, store, reads: Arc::default(), lease_expiries: Mutex::default() }
+        Self { runtime, store, reads: Arc::default() }
     }
 
     pub(crate) fn get_runtime(&self) -> &Runtime {
         &self.runtime
     }
 
-    /// `state` must be closed or reclaimed. Returns the time after which its server sends no reply.
+    /// `state` must be closed or reclaimed. Returns the time from which its volumes may be acquired.
     pub fn prefetch(&self, log: LogId, state: LogState) -> Instant {
         self.start_read(log, Some(state)).lease_expiry.expect("the state was supplied")
     }
@@ -161,20 +167,10 @@ impl ClosedLogCache {
         self.start_read(log, None).read.await
     }
 
-    /// The remaining lease counts from any read of a closed state, so the first one gives the bound.
-    fn record_lease_expiry(&self, log: LogId, state: &LogState) -> Instant {
-        let expiry = self.runtime.now() + state.get_remaining_lease();
-        let mut expiries = self.lease_expiries.lock();
-        if let Some(&(_, first_expiry)) = expiries.iter().find(|entry| entry.0 == log) {
-            return first_expiry.min(expiry);
-        }
-        expiries.truncate(MAX_LEASE_EXPIRY_COUNT - 1);
-        expiries.push_front((log, expiry));
-        expiry
-    }
-
     fn start_read(&self, log: LogId, state: Option<LogState>) -> CachedLog {
-        let lease_expiry = state.as_ref().map(|state| self.record_lease_expiry(log, state));
+        let lease_expiry = state
+            .as_ref()
+            .map(|state| self.runtime.now() + get_acquisition_delay(&self.store, state));
         let mut reads = self.reads.lock();
         let cached = reads.entry(log).or_insert_with(|| {
             let store = self.store.clone();

@@ -13,8 +13,9 @@ use crate::RENEWALS_PER_LEASE;
 use crate::cleanup::{compute_cleanup_start, delete_entries};
 use crate::handle::Log;
 use crate::preparation::Preparation;
+use crate::retried_writes::retry_write;
 use crate::state::{create_progress_marker, is_reverted};
-use crate::store_writes::{repair_owned_record, retry_write};
+use crate::store_writes::repair_owned_record;
 use crate::trimmed_ranges::update_trimmed_ranges;
 
 /// The last log state that the store has confirmed.
@@ -39,6 +40,7 @@ async fn send_renewals(
 ) {
     let (runtime, lease) = (&log.runtime, log.get_lease());
     let store_check = &log.ownership.store_check;
+    let peer_set = &log.ownership.peer_check.named_set;
     let interval = log.config.lease_duration / RENEWALS_PER_LEASE;
     let mut sent_at = runtime.now();
     loop {
@@ -46,6 +48,7 @@ async fn send_renewals(
             biased;
             () = runtime.sleep_until(sent_at + interval) => {}
             () = log.set_copy.wait_for_request() => {}
+            () = peer_set.wait_for_request() => {}
         }
         let current = confirmed_state.lock().clone();
         let next = preparation.get_next_state(runtime, &current).await;
@@ -53,6 +56,7 @@ async fn send_renewals(
             return lease.fence();
         };
         next.replica_set_copy = log.set_copy.get_requested_set();
+        next.peer_set = peer_set.get_requested_set();
         next.is_overloaded |= log.store.has_congested_shard();
         sent_at = runtime.now();
         let round = store_check.rounds.start_round();
@@ -84,6 +88,7 @@ async fn send_renewals(
         lease.extend(sent_at);
         store_check.rounds.confirm_round(round);
         log.set_copy.mark_stored(next.replica_set_copy);
+        peer_set.mark_stored(next.peer_set);
     }
 }
 
@@ -106,6 +111,7 @@ pub(crate) fn create_next_state(log: &Log, current: &LogState) -> Option<LogStat
         volumes: sources.iter().map(|&(volume, _)| volume).collect(),
         replication: current.replication.clone(),
         replica_set_copy: current.replica_set_copy.clone(),
+        peer_set: current.peer_set.clone(),
         ..*current
     };
     let max_trim_point = log.recent_entries.lock().limit_trim_point(next.trim_point);

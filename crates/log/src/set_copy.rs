@@ -1,24 +1,26 @@
-//! The copy of a replicated log's set in the state of its incarnation's log.
-//!
-//! Without it, one damaged object would hide the members that grant the owner a lease, and that
-//! hold its last saved writes.
+//! A set of servers in the state of an incarnation's log: its peer set, or the copy of its replicated
+//! log's set. Without that copy, one damaged object would hide the members that grant the owner a
+//! lease, and that hold its last saved writes.
 
-use snapdisk_format::replication::ReplicaSet;
 use snapdisk_runtime::Watch;
 
-/// Passes a set from the replicated log to the lease renewals, which store it.
-#[derive(Default)]
-pub(crate) struct SetCopy(Watch<Versions>);
+/// Passes a set to the lease renewals, which store it.
+pub(crate) struct SetCopy<T>(Watch<Versions<T>>);
 
-#[derive(Default)]
-struct Versions {
-    requested: Option<ReplicaSet>,
-    stored: Option<ReplicaSet>,
+struct Versions<T> {
+    requested: Option<T>,
+    stored: Option<T>,
 }
 
-impl SetCopy {
+impl<T> Default for SetCopy<T> {
+    fn default() -> Self {
+        Self(Watch::new(Versions { requested: None, stored: None }))
+    }
+}
+
+impl<T: Clone + PartialEq> SetCopy<T> {
     /// Returns once a renewal has stored `set`.
-    pub async fn store_set(&self, set: ReplicaSet) {
+    pub async fn store_set(&self, set: T) {
         self.0.update(|versions| versions.requested = Some(set));
         self.0.wait_until(|versions| versions.stored == versions.requested).await;
     }
@@ -27,11 +29,11 @@ impl SetCopy {
         self.0.wait_until(|versions| versions.stored != versions.requested).await;
     }
 
-    pub fn get_requested_set(&self) -> Option<ReplicaSet> {
+    pub fn get_requested_set(&self) -> Option<T> {
         self.0.lock().requested.clone()
     }
 
-    pub fn mark_stored(&self, set: Option<ReplicaSet>) {
+    pub fn mark_stored(&self, set: Option<T>) {
         self.0.update(|versions| versions.stored = set);
     }
 }

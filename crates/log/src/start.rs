@@ -28,7 +28,7 @@ pub async fn start_log(
     let lease = Lease::new(runtime.clone(), config.lease_duration);
     let (id, state) = create_log_state(&runtime, &store, &config, shard_index, &lease).await?;
     let store_check = Arc::new(StoreCheck::new(runtime.clone(), store.clone(), id, lease));
-    let ownership = Ownership::new(store_check.clone(), config.is_clock_trusted);
+    let ownership = Ownership::new(store_check.clone());
     let log = Arc::new(Log::new(runtime, store, config, id, ownership));
     let guard = FenceGuard(log.clone());
     log.runtime.spawn_detached(async move {
@@ -63,6 +63,8 @@ pub(crate) fn create_initial_state(runtime: &Runtime, config: &LogConfig) -> Log
         is_overloaded: false,
         summaries: Vec::new(),
         replica_set_copy: None,
+        peer_set: None,
+        fence_status: Default::default(),
         replication: None,
     }
 }

@@ -1,32 +1,9 @@
 //! Writes of the objects that only the holder of a lease changes.
 
-use std::fmt::Display;
-use std::time::Duration;
-
 use snapdisk_format::envelope::Record;
 use snapdisk_records::{ObjectError, SwapOutcome, find_record_damage};
-use snapdisk_runtime::Runtime;
 
 use crate::handle::Log;
-
-const REJECTION_RETRY_DELAY: Duration = Duration::from_secs(1);
-
-/// Repeats a write that cannot be cancelled, because an earlier attempt may still be applied.
-/// The store retries transient faults itself, so an error here needs an operator.
-pub async fn retry_write<T, E: Display, F: Future<Output = Result<T, E>>>(
-    runtime: &Runtime,
-    write: impl Fn() -> F,
-) -> T {
-    loop {
-        match write().await {
-            Ok(output) => return output,
-            Err(error) => {
-                tracing::error!(%error, "a write to the store failed and will be retried")
-            }
-        }
-        runtime.sleep(REJECTION_RETRY_DELAY).await;
-    }
-}
 
 /// Writes `value` over a damaged record that no other server changes before a takeover of `log`.
 /// Returns `None` if the record is intact, or if the lease is not held.

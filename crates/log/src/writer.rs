@@ -16,7 +16,7 @@ use crate::handle::{Log, SourcedBatch};
 use crate::interface::{BatchContent, EntrySink};
 use crate::lease::Fenced;
 use crate::pacer::Pacer;
-use crate::store_writes::retry_write;
+use crate::retried_writes::retry_write;
 
 /// Decides which batches each entry has, and when it is due.
 pub(crate) trait EntryQueue: Send + Sync {

@@ -23,7 +23,6 @@ async fn renewals_outlast_a_stall_of_the_request_threads_but_not_a_hang() {
     let runtime = create_runtime();
     let store = Store::new(runtime.clone(), Arc::new(MemoryStore::new()), StoreConfig::default());
     let config = LogConfig {
-        is_clock_trusted: false,
         lease_duration: Duration::from_millis(1500),
         entry_interval: Duration::ZERO,
         max_entries_in_flight: 1,

@@ -141,6 +141,8 @@ fn run_test(stored_count: u64, test: impl AsyncFnOnce(Fixture)) {
             is_overloaded: false,
             summaries: Vec::new(),
             replica_set_copy: None,
+            peer_set: None,
+            fence_status: Default::default(),
             replication: Some(Replication { set, ..Replication::new(INCARNATION) }),
         };
         swap_record(&store, &keys::get_log_state_key(log), None, state).await.unwrap();

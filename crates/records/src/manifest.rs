@@ -1,5 +1,7 @@
 //! The compare-and-swap of a manifest.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::future::join;
 use snapdisk_format::catalog::get_origin_marker_key;
@@ -78,9 +80,12 @@ pub async fn begin_manifest_swap(
     current: &Versioned<Manifest>,
     mut next: Manifest,
 ) -> Result<(SwapOutcome<Manifest>, VersionUpdate), ObjectError> {
-    let earlier_lease = current.get_earlier_lease();
-    if !earlier_lease.is_zero() && next.ends_attachment(current) {
-        runtime.sleep(earlier_lease).await;
+    // No owner tracks the earlier lease that a server of format version 3 may have recorded, so the
+    // first commit outlasts that lease and removes it.
+    let milliseconds = current.attachment.as_ref().map_or(0, |it| it.earlier_lease_milliseconds);
+    if milliseconds > 0 {
+        runtime.sleep(Duration::from_millis(milliseconds)).await;
+        next.attachment.iter_mut().for_each(|it| it.earlier_lease_milliseconds = 0);
     }
     archive_manifest_requests(store, current, &mut next).await?;
     let commit = ManifestCommit::prepare(current, next, runtime.random_u64(), Committer::NonOwner)?;

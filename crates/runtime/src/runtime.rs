@@ -54,6 +54,12 @@ pub trait Platform: Send + Sync + 'static {
         self.spawn(future);
     }
     fn random_u64(&self) -> u64;
+    fn describe_process(&self) -> String {
+        String::new()
+    }
+    fn has_process_exited(&self, _description: &str, _has_same_host: bool) -> bool {
+        false
+    }
     /// Only the simulator records marks.
     fn mark_coverage(&self, _name: &'static str) {}
 }
@@ -86,6 +92,17 @@ impl Runtime {
     /// Returns the time for which the calling thread has run, unless computation takes no time.
     pub fn get_thread_cpu_time(&self) -> Option<Duration> {
         self.0.get_thread_cpu_time()
+    }
+
+    /// Returns the text that another process passes to [`Runtime::has_process_exited`].
+    pub fn describe_process(&self) -> String {
+        self.0.describe_process()
+    }
+
+    /// Returns `true` only if this process can prove the other's exit. `has_same_host` states that
+    /// both advertise one host, which tells apart the clones of a booted virtual machine.
+    pub fn has_process_exited(&self, description: &str, has_same_host: bool) -> bool {
+        self.0.has_process_exited(description, has_same_host)
     }
 
     /// Sleeps for about `duration`. A safety argument must read [`Runtime::now`] afterwards.

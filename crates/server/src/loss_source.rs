@@ -57,9 +57,6 @@ impl WriteLossSource for OwnerLossSource {
     }
 
     async fn measure_clock_stops(&self, since: Instant) -> Result<Duration, CatalogError> {
-        if self.node.engine_config.is_clock_trusted {
-            return Ok(Duration::ZERO);
-        }
         // Only the shard of the log state has a recent date to compare the response's with.
         let key = get_log_state_key(self.node.get_latest_engine().get_incarnation().log);
         self.node.store.get(&key).await.map_err(ObjectError::from)?;

@@ -2,9 +2,9 @@
 
 use serde::Deserialize;
 use snapdisk_cluster::{
-    AcquireVolume, Cluster, ConfirmOwnership, DetachVolume, Drain, FindOpenConnections, GetStatus,
-    ImportHistory, MoveVolume, Ping, ProbeStore, ReportClosedLog, RequestHandlers, VoteOnEviction,
-    VoteOnExit, WarmVolume,
+    AcquireVolume, Cluster, ConfirmOwnership, DetachVolume, Drain, FenceLog, FindOpenConnections,
+    GetStatus, ImportHistory, JoinPeerSet, MoveVolume, PeerHeartbeat, Ping, ProbeStore,
+    ReportClosedLog, RequestHandlers, VoteOnEviction, VoteOnExit, WarmVolume,
 };
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_protocol::encode_message;
@@ -86,11 +86,14 @@ define_requests! {
         AcquireVolume,
         ConfirmConnection => forwarded_clients,
         Drain,
+        FenceLog,
         FindOpenConnections,
         GetCredentialName => forwarded_clients,
         GetStatus,
         ImportHistory,
         IsSnapshotOpen => edit_router,
+        JoinPeerSet,
+        PeerHeartbeat,
         Ping,
         ProbeStore,
         ReadClock,

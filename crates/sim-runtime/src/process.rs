@@ -198,6 +198,17 @@ impl Platform for ProcessPlatform {
         self.random.draw_u64()
     }
 
+    fn describe_process(&self) -> String {
+        self.index.to_string()
+    }
+
+    /// The processes of one host share a directory, whose lock proves their exits.
+    fn has_process_exited(&self, description: &str, _: bool) -> bool {
+        let processes = &self.scheduler.state.lock().processes;
+        let other = description.parse().ok().and_then(|index: ProcessIndex| processes.get(index));
+        other.is_some_and(|other| other.is_crashed && other.name == processes[self.index].name)
+    }
+
     fn mark_coverage(&self, name: &'static str) {
         let mut state = self.scheduler.state.lock();
         name.hash(&mut state.trace);

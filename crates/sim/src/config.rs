@@ -11,7 +11,7 @@ use snapdisk_format::manifest::Schedule;
 use snapdisk_maintenance::CompactionPolicy;
 use snapdisk_server::ServerConfig;
 use snapdisk_sim_runtime::{NetworkConfig, Random};
-use snapdisk_volume::{CommitMode, EngineConfig};
+use snapdisk_volume::{CommitMode, ConfirmationMode, EngineConfig};
 use snapdisk_workload::Pattern;
 
 use crate::cluster::ClusterConfig;
@@ -143,6 +143,7 @@ fn draw_server(random: &Random, is_fault_free: bool) -> ServerConfig {
     cluster.outage_grace_period = pick_milliseconds(random, &[500, 20_000]);
     cluster.idle_release_timeout = pick_milliseconds(random, &[200, 2_000, 120_000]);
     cluster.rebalance_interval = random.draw_bool(0.5).then_some(Duration::from_secs(2));
+    cluster.confirming_peer_count = random.pick_item(&[1, 2, 3, 3]);
     draw_maintenance(random, &mut config);
     limits::draw_small_limits(random, &mut config);
     if is_fault_free {
@@ -171,7 +172,11 @@ fn draw_engine(random: &Random) -> EngineConfig {
         checkpoint_logged_bytes: random.pick_item(&[64 * KIB, 64 * MIB, 64 * MIB]),
         dirty_block_budget: random.pick_item(&[64, 1 << 20, 1 << 20]),
         lease_duration: pick_milliseconds(random, &[900, 1_500]),
-        is_clock_trusted: random.draw_bool(0.5),
+        confirmation: if random.draw_bool(0.8) {
+            ConfirmationMode::Peers
+        } else {
+            ConfirmationMode::Store
+        },
         attachment_timeout: pick_milliseconds(random, &[3_000, 600_000, 600_000]),
         max_snapshot_count: EngineConfig::default().max_snapshot_count,
     }

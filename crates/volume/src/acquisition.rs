@@ -4,16 +4,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{Shared, join_all};
 use parking_lot::Mutex;
 use snapdisk_blockmap::map::prefetch_upper_pages;
 use snapdisk_catalog::end_sessions;
-use snapdisk_format::log::{BatchRecord, convert_to_milliseconds};
+use snapdisk_format::log::BatchRecord;
 use snapdisk_format::manifest::{Durability, Incarnation, Manifest, VolumeState};
 use snapdisk_format::{ExportToken, LogId, VolumeId};
 use snapdisk_log::Log;
+use snapdisk_log::fence::{FenceError, FencePurpose};
 use snapdisk_log::lease::Fenced;
 use snapdisk_log::recovery::ClosedLogCache;
 use snapdisk_log::replay::{Replay, read_replay};
@@ -28,6 +30,9 @@ use crate::context::Context;
 use crate::logs::Logs;
 use crate::volume::{Volume, VolumeRegistry};
 
+/// An attached volume waits this long for a fence, which saves it a later CAS of its mark.
+const MARK_REPLACEMENT_TIMEOUT: Duration = Duration::from_millis(5);
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AcquireError {
     #[error("server {} owns the volume", .0.name)]
@@ -41,6 +46,8 @@ pub enum AcquireError {
     Stopped,
     #[error("{}", Fenced)]
     Fenced,
+    #[error(transparent)]
+    Unfenced(#[from] FenceError),
     #[error(transparent)]
     Object(#[from] ObjectError),
 }
@@ -158,6 +165,8 @@ impl Acquirer {
         id: VolumeId,
         known: Option<Versioned<Manifest>>,
     ) -> Result<Volume, AcquireError> {
+        // The creation of the set overlaps the acquisition.
+        self.context.request_peer_set();
         let is_unowned = |manifest: &Manifest| {
             manifest
                 .owner
@@ -182,7 +191,7 @@ impl Acquirer {
         )?)
     }
 
-    /// Returns the time after which the server of `log` sends no reply, or `None` unless it is closed.
+    /// Returns the time from which the volumes of `log` may be acquired, or `None` unless it is closed.
     async fn read_lease_expiry(&self, log: LogId) -> Result<Option<Instant>, ObjectError> {
         if let Some(expiry) = self.closed_logs.get_lease_expiry(log) {
             return Ok(Some(expiry));
@@ -205,20 +214,29 @@ impl Acquirer {
         }
     }
 
-    /// The previous owner may reply until `expiry`. Only an exclusive attachment can continue sooner.
-    async fn await_or_record_lease(&self, next: &mut Manifest, expiry: Instant) {
-        let runtime = &self.context.runtime;
-        let milliseconds = convert_to_milliseconds(expiry - runtime.now());
-        if let Some(attachment) = next.attachment.as_mut().filter(|it| it.is_exclusive) {
-            attachment.is_exclusive = false;
-            if milliseconds > attachment.earlier_lease_milliseconds {
-                runtime.mark_coverage("volume_acquired_before_lease_expiry");
-                attachment.earlier_lease_milliseconds = milliseconds;
+    /// Gives `next` this server's mark. It keeps that of an unfenced owner only if the attachment of
+    /// `current` continues, since the gateway is then the only writer, and has one link.
+    async fn replace_mark(
+        &self,
+        current: &Manifest,
+        next: &mut Manifest,
+    ) -> Result<(), FenceError> {
+        let (context, may_mark) = (&self.context, self.context.request_peer_set());
+        if let Some(log) = next.get_inherited_mark() {
+            if current.attachment.is_none() {
+                context.fence_log(log, FencePurpose::UnattachedVolume).await?;
+            } else if next.ends_attachment(current) {
+                context.fence_log(log, FencePurpose::AttachmentEnd).await?;
+            } else {
+                let fence = context.fence_log(log, FencePurpose::MarkReplacement);
+                if context.runtime.timeout(MARK_REPLACEMENT_TIMEOUT, fence).await != Ok(Ok(())) {
+                    context.runtime.mark_coverage("mark_inherited");
+                    return Ok(());
+                }
             }
-        } else if milliseconds > 0 {
-            runtime.mark_coverage("acquisition_awaited_lease");
-            runtime.sleep_until(expiry).await;
         }
+        next.confirming_log = may_mark.then_some(self.owner.log);
+        Ok(())
     }
 
     /// Returns the stored manifest, the time from which its last write loss ages, the log that it
@@ -289,7 +307,11 @@ impl Acquirer {
                 Durability::Store => self.logs.store_log.clone(),
                 Durability::Replicated => self.logs.open_replicated_log().await?,
             };
-            self.await_or_record_lease(&mut next, lease_expiry).await;
+            self.replace_mark(&current, &mut next).await?;
+            if runtime.now() < lease_expiry {
+                runtime.mark_coverage("acquisition_awaited_lease");
+                runtime.sleep_until(lease_expiry).await;
+            }
             // After the creation of the log's state, so that any takeover finds that state.
             lease.wait_until_held().await?;
             let sent_at = runtime.now();

@@ -16,6 +16,18 @@ pub enum CommitMode {
     CheckpointPerFlush,
 }
 
+/// What proves that this server still owns a volume when it replies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ConfirmationMode {
+    /// The peer set. If all of its members stay silent, some takeovers wait for an operator.
+    Peers,
+    /// The store, or a replica set. No takeover waits for a peer set, but a cached read of a `store`
+    /// volume takes a round trip to the store. Use it where all servers can be replaced at once,
+    /// without their directories: see `journal/peer-confirmations.md`.
+    Store,
+}
+
 #[derive(Clone, Debug)]
 pub struct EngineConfig {
     pub commit_mode: CommitMode,
@@ -44,10 +56,7 @@ pub struct EngineConfig {
     /// memory of their index, about 100 bytes for each scattered block.
     pub dirty_block_budget: u64,
     pub lease_duration: Duration,
-    /// Replies need only the lease, which saves a cached read one round trip to the store or the
-    /// peers. Off, since a replaced server whose clock has stopped then returns stale data. Use it
-    /// only where the clock counts every pause: see `journal/stopped-clocks.md`.
-    pub is_clock_trusted: bool,
+    pub confirmation: ConfirmationMode,
     /// An attachment expires once its gateway has been absent for this long.
     pub attachment_timeout: Duration,
     /// The entries of a volume's list of snapshots at which users' requests for more are refused.
@@ -58,7 +67,6 @@ impl EngineConfig {
     pub(crate) fn create_log_config(&self, is_compression_enabled: bool) -> LogConfig {
         LogConfig {
             lease_duration: self.lease_duration,
-            is_clock_trusted: self.is_clock_trusted,
             entry_interval: self.log_entry_interval,
             max_entries_in_flight: self.max_log_entries_in_flight,
             entry_bytes: self.log_entry_bytes,
@@ -86,7 +94,7 @@ impl Default for EngineConfig {
             checkpoint_logged_bytes: 64 << 20,
             dirty_block_budget: 1 << 20,
             lease_duration: Duration::from_millis(1500),
-            is_clock_trusted: false,
+            confirmation: ConfirmationMode::Peers,
             attachment_timeout: Duration::from_secs(600),
             max_snapshot_count: snapdisk_catalog::MAX_SNAPSHOT_COUNT,
         }

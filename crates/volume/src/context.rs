@@ -8,6 +8,8 @@ use futures::FutureExt;
 use futures::future::Shared;
 use parking_lot::Mutex;
 use snapdisk_blockmap::object_cache::ObjectCache;
+use snapdisk_format::{Feature, LogId};
+use snapdisk_log::fence::{FenceError, FencePurpose, SetFencer};
 use snapdisk_log::retry_write;
 use snapdisk_records::VersionUpdate;
 use snapdisk_runtime::{FairBudget, Runtime, TokenBucket, Watch};
@@ -16,7 +18,7 @@ use tokio::sync::Semaphore;
 use tokio::sync::oneshot;
 
 use crate::buffer::WriteBuffer;
-use crate::config::EngineConfig;
+use crate::config::{ConfirmationMode, EngineConfig};
 
 const ENCODER_SLOT_COUNT: usize = 6;
 const EVICTED_READ_SLOT_COUNT: usize = 4;
@@ -31,7 +33,10 @@ pub(crate) struct Context {
     pub attachment_timeout: Watch<Duration>,
     pub is_stopping: AtomicBool,
     /// See [`crate::Engine::list_earlier_logs`].
-    pub earlier_logs: Mutex<Vec<snapdisk_format::LogId>>,
+    pub earlier_logs: Mutex<Vec<LogId>>,
+    /// Without it, no volume is marked.
+    pub fencer: Watch<Option<Arc<dyn SetFencer>>>,
+    pub is_peer_set_requested: Watch<bool>,
     pub buffer: WriteBuffer,
     /// Bounds the batches that are in memory both raw and encoded.
     pub encoder_slots: Semaphore,
@@ -80,6 +85,8 @@ impl Context {
             attachment_timeout: Watch::new(config.attachment_timeout),
             is_stopping: AtomicBool::new(false),
             earlier_logs: Mutex::default(),
+            fencer: Watch::default(),
+            is_peer_set_requested: Watch::default(),
             buffer: WriteBuffer::with_reserves(config.write_buffer_bytes),
             encoder_slots: Semaphore::new(ENCODER_SLOT_COUNT),
             auxiliary_encoder_slot: Semaphore::new(1),
@@ -90,6 +97,19 @@ impl Context {
             counters: Counters::default(),
             config: Arc::new(config),
         }
+    }
+
+    /// Returns whether this server may mark a volume. If so, it starts to form its peer set.
+    pub fn request_peer_set(&self) -> bool {
+        let may_mark = self.config.confirmation == ConfirmationMode::Peers
+            && self.store.is_feature_active(Feature::PeerConfirmation)
+            && self.fencer.lock().is_some();
+        self.is_peer_set_requested.update(|is_requested| *is_requested |= may_mark);
+        may_mark
+    }
+
+    pub async fn fence_log(&self, log: LogId, purpose: FencePurpose) -> Result<(), FenceError> {
+        self.fencer.wait_for(|fencer| fencer.clone()).await.fence_log(log, purpose).await
     }
 }
 

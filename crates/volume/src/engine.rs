@@ -8,7 +8,9 @@ use snapdisk_blockmap::object_cache::ObjectCache;
 use snapdisk_format::log::LogState;
 use snapdisk_format::manifest::{Incarnation, Manifest};
 use snapdisk_format::{LogId, VolumeId};
+use snapdisk_log::fence::SetFencer;
 use snapdisk_log::lease::Fenced;
+use snapdisk_log::ownership::Ownership;
 use snapdisk_log::replication::{ReplicaProvider, ReplicationStatus};
 use snapdisk_log::{Log, start_log, takeover};
 use snapdisk_records::{ObjectError, Versioned};
@@ -96,6 +98,25 @@ impl Engine {
     /// Also applies to the attachments whose gateways are absent already.
     pub fn set_attachment_timeout(&self, timeout: Duration) {
         self.0.context.attachment_timeout.update(|current| *current = timeout);
+    }
+
+    /// Must precede the acquisition of a marked volume. Without a fencer, this server marks none.
+    pub fn set_fencer(&self, fencer: Arc<dyn SetFencer>) {
+        self.0.context.fencer.update(|current| *current = Some(fencer));
+    }
+
+    pub fn get_ownership(&self) -> &Ownership {
+        self.0.log.get_ownership()
+    }
+
+    /// Returns once this server has begun to mark a volume.
+    pub async fn wait_for_peer_set_request(&self) {
+        self.0.context.is_peer_set_requested.wait_until(|&is_requested| is_requested).await;
+    }
+
+    /// Marks the volumes whose sessions were opened before the activation of marks.
+    pub fn mark_used_volumes(&self) {
+        self.list_volumes().iter().for_each(Volume::mark_if_used);
     }
 
     /// Without a provider, replicated volumes commit through the store.

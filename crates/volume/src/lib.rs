@@ -14,7 +14,7 @@ pub mod volume;
 
 pub use acquisition::AcquireError;
 pub use buffer::BufferPermit;
-pub use config::{CommitMode, EngineConfig};
+pub use config::{CommitMode, ConfirmationMode, EngineConfig};
 pub use edit::{EditResult, edit_owned_volume};
 pub use edit_batcher::EditBatcher;
 pub use engine::{Engine, EngineStatistics};

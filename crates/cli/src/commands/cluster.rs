@@ -23,8 +23,14 @@ pub async fn run_status(options: &ClientOptions) -> Result<()> {
         let sets = replication::format_replica_sets(&status.servers);
         let mut text = format!("{table}{sets}\n\nFormat version: {}", status.format_version);
         for log in &status.waiting_logs {
+            let (volumes, condition) = match log.is_awaiting_fence {
+                true => {
+                    ("Some of the volumes", "an answer or `snapdisk declare-lost` of any one of")
+                }
+                false => ("The replicated volumes", "the replica disks of"),
+            };
             text += &format!(
-                "\nThe replicated volumes of {} ({}) wait for the replica disks of: {}",
+                "\n{volumes} of {} ({}) wait for {condition}: {}",
                 log.owner,
                 log.volume_count,
                 log.awaited_servers.join(", ")

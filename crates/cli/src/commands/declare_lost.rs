@@ -4,9 +4,10 @@ use anyhow::Result;
 
 use crate::client::ClientOptions;
 
-/// Stop waiting for the replica disk of a server that will not return
+/// Stop waiting for a server, or its replica disk, that will not return
 ///
-/// Stop the server first: a running one is refused while it may hold an intact replica. If no
+/// Stop the server first: one that is only paused or cut off could still help to serve stale data.
+/// A running one is refused while it may hold an intact replica. If no
 /// replica is left, the waiting volumes lose the saved writes that had not reached the store, their
 /// tokens change, and their attachments end.
 #[derive(clap::Args)]

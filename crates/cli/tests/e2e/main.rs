@@ -20,6 +20,7 @@ mod nbd_protocol;
 mod nbd_tools;
 mod packaging;
 mod packet_loss;
+mod peer_sets;
 mod promises;
 mod reconnection;
 mod security;

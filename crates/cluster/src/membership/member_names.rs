@@ -7,6 +7,7 @@ use snapdisk_format::LogId;
 use snapdisk_format::log::LogPhase;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_log::RENEWALS_PER_LEASE;
+use snapdisk_log::fence::{UnfencedSet, find_unfenced_set};
 use snapdisk_log::takeover::{read_log_state, revoke_log};
 use snapdisk_records::ObjectError;
 use snapdisk_runtime::Runtime;
@@ -52,14 +53,21 @@ pub(crate) async fn require_unused_name(
 }
 
 /// Keeps an earlier process that was only paused from renewing its lease. Returns the logs of
-/// those that can acknowledge no more writes. With `replicated` volumes, one needs no store for that.
+/// those that can acknowledge no more writes. Peers or replicas let one acknowledge without the store.
 pub(crate) async fn revoke_earlier_logs(
     runtime: &Runtime,
     store: &Store,
     members: &[Incarnation],
 ) -> Vec<LogId> {
     let revoke_lease = async |member: &Incarnation| {
-        revoke_log(runtime, store, member.log).await.ok()?;
+        let revoked_state = revoke_log(runtime, store, member.log).await.ok()?;
+        match find_unfenced_set(store, member.log, &revoked_state).await.ok()? {
+            None => {}
+            Some(UnfencedSet::Known(set))
+                if set.peers.is_empty() || runtime.has_process_exited(&set.owner.process, true) => {
+            }
+            Some(_) => return None,
+        }
         let state = read_replicated_state(store, member).await.ok()?;
         // A replica set is stored before its use, but `volumes` lags behind an acquisition.
         let has_ended = state.is_none_or(|it| {

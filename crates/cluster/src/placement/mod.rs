@@ -26,6 +26,7 @@ use crate::error::OwnerError;
 use crate::failure_detection::{ClosedLog, FailureDetector};
 use crate::membership::Membership;
 use crate::node::{Node, Phase};
+use crate::peer_sets::Fencer;
 use crate::peers::Peers;
 use crate::placement::load_sampling::{LoadSampler, Targets};
 use crate::placement::scoring::Target;
@@ -94,6 +95,7 @@ impl ServerRequest for AcquireVolume {
         let engine = placer.node.get_latest_engine();
         if let Some((log, state)) = self.closed_log.filter(|_| engine.get_volume(self.id).is_none())
         {
+            placer.fencer.start_fence(log, &state);
             engine.prefetch_closed_log(log, state);
         }
         let manifest = self.manifest.map(|(value, etag)| Versioned { value, etag: ETag(etag) });
@@ -111,6 +113,7 @@ pub struct Placer {
     peers: Arc<Peers>,
     failure_detector: Arc<FailureDetector>,
     sampler: Arc<LoadSampler>,
+    fencer: Arc<Fencer>,
 }
 
 impl Placer {
@@ -120,6 +123,7 @@ impl Placer {
         peers: &Arc<Peers>,
         failure_detector: &Arc<FailureDetector>,
         sampler: &Arc<LoadSampler>,
+        fencer: &Arc<Fencer>,
     ) -> Arc<Self> {
         Arc::new(Self {
             node: node.clone(),
@@ -127,6 +131,7 @@ impl Placer {
             peers: peers.clone(),
             failure_detector: failure_detector.clone(),
             sampler: sampler.clone(),
+            fencer: fencer.clone(),
         })
     }
 
@@ -172,6 +177,7 @@ impl Placer {
             }
         }
         if let Some(log) = closed_log {
+            self.fencer.start_fence(log.id, &log.state);
             self.node.get_latest_engine().prefetch_closed_log(log.id, log.state.clone());
         }
         self.acquire_locally(manifest.id, Some(manifest)).await
@@ -212,7 +218,7 @@ impl Placer {
             Ok(volume) => Ok(VolumeLocation::Local(volume)),
             Err(AcquireError::OwnedBy(owner)) => Ok(VolumeLocation::Remote(owner)),
             Err(AcquireError::Object(error)) if error.is_damage() => {
-                Box::pin(require_fenced_owner(&self.node, &self.peers, id)).await?;
+                Box::pin(require_fenced_owner(&self.node, &self.peers, &self.fencer, id)).await?;
                 let message =
                     format!("{error}; restore that object, or run `snapdisk volume recover`");
                 Err(ApiError::new(ErrorCode::DataLoss, message).into())

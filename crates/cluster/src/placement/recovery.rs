@@ -14,6 +14,7 @@ use snapdisk_runtime::Backoff;
 use crate::failure_detection::{ClosedLog, FailureDetector};
 use crate::membership::Membership;
 use crate::node::Node;
+use crate::peer_sets::Fencer;
 use crate::peers::Peers;
 use crate::placement::AcquireVolume;
 use crate::placement::load_sampling::LoadSampler;
@@ -31,6 +32,7 @@ pub(crate) struct Recovery {
     peers: Arc<Peers>,
     failure_detector: Arc<FailureDetector>,
     sampler: Arc<LoadSampler>,
+    fencer: Arc<Fencer>,
 }
 
 impl Recovery {
@@ -40,6 +42,7 @@ impl Recovery {
         peers: &Arc<Peers>,
         failure_detector: &Arc<FailureDetector>,
         sampler: &Arc<LoadSampler>,
+        fencer: &Arc<Fencer>,
     ) -> Arc<Self> {
         Arc::new(Self {
             node: node.clone(),
@@ -47,6 +50,7 @@ impl Recovery {
             peers: peers.clone(),
             failure_detector: failure_detector.clone(),
             sampler: sampler.clone(),
+            fencer: fencer.clone(),
         })
     }
 
@@ -89,7 +93,9 @@ impl Recovery {
         let mut has_read_log = false;
         let mut backoff = Backoff::new(self.node.config.monitor_interval, MAX_RECLAIM_BACKOFF);
         loop {
-            self.recover_volumes(member_log, &volumes).await;
+            // Without a stored fence, the reclamation can have to read every manifest.
+            let fence = self.fencer.finish_fence(member_log.id, &member_log.state);
+            futures::join!(fence, self.recover_volumes(member_log, &volumes));
             // Reclaiming reads the whole log. The first time, that finds the volumes that its state
             // does not list. After that, it has to wait for the known volumes' checkpoints anyway.
             let reclaim = async {

@@ -3,8 +3,11 @@
 //! No takeover can seal that set, so the owner may still reply under its peers' grants. Its volumes
 //! change only once it is fenced, or an operator has declared it lost.
 
+use std::sync::Arc;
+
 use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_format::VolumeId;
+use snapdisk_log::fence::FencePurpose;
 use snapdisk_log::rebuild::has_unknown_set;
 use snapdisk_log::takeover::read_log_state;
 use snapdisk_records::read_manifest;
@@ -12,6 +15,7 @@ use snapdisk_records::read_manifest;
 use crate::error::OwnerError;
 use crate::membership::add_member;
 use crate::node::Node;
+use crate::peer_sets::Fencer;
 use crate::peers::Peers;
 use crate::probes::ReportClosedLog;
 
@@ -20,9 +24,17 @@ use crate::probes::ReportClosedLog;
 pub(crate) async fn require_fenced_owner(
     node: &Node,
     peers: &Peers,
+    fencer: &Arc<Fencer>,
     id: VolumeId,
 ) -> Result<(), OwnerError> {
     let manifest = read_manifest(&node.store, id).await?;
+    if let Some(log) = manifest.confirming_log {
+        let purpose = match manifest.attachment {
+            Some(_) => FencePurpose::AttachmentEnd,
+            None => FencePurpose::UnattachedVolume,
+        };
+        fencer.fence_log(log, purpose).await.map_err(OwnerError::create_retry)?;
+    }
     let Some(owner) = &manifest.owner else { return Ok(()) };
     let Some(log) = manifest.get_owner_log().filter(|&log| log != owner.log) else { return Ok(()) };
     let state = match read_log_state(&node.store, log).await {

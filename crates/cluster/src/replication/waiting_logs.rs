@@ -1,6 +1,7 @@
 //! The replicated logs that cannot be closed until a server returns or is declared lost.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
@@ -16,6 +17,7 @@ use snapdisk_store::Store;
 
 use crate::membership::replicated_logs::read_replicated_state;
 use crate::node::Node;
+use crate::peer_sets::Fencer;
 use crate::peers::Peers;
 use crate::probes::GetStatus;
 
@@ -38,7 +40,12 @@ pub(crate) async fn list_waiting_logs(
         }
         if !awaited_servers.is_empty() {
             let volume_count = state.volumes.len() as u64;
-            logs.push(WaitingLog { owner: member.name, volume_count, awaited_servers });
+            logs.push(WaitingLog {
+                owner: member.name,
+                volume_count,
+                awaited_servers,
+                is_awaiting_fence: false,
+            });
         }
     }
     Ok(logs)
@@ -49,6 +56,7 @@ pub(crate) async fn list_waiting_logs(
 pub(crate) async fn declare_lost_server(
     node: &Node,
     peers: &Peers,
+    fencer: &Arc<Fencer>,
     members: Vec<Incarnation>,
     request_id: Option<RequestId>,
     server: &str,
@@ -75,13 +83,18 @@ pub(crate) async fn declare_lost_server(
             owned_logs.push((log, state));
         }
     }
+    let mut unfenced_logs = fencer.list_awaited_logs(members.clone()).await?;
+    unfenced_logs.retain(|(_, log)| log.awaited_servers.iter().any(|name| name == server));
     let logs = replicas.iter().map(|it| it.log).chain(owned_logs.iter().map(|&(log, _)| log));
+    let logs = logs.chain(unfenced_logs.iter().map(|&(log, _)| log));
     let logs = logs.filter(|_| result.is_ok()).collect();
     let targets = bind_request_targets(store, request_id, logs).await?;
     result?;
     replicas.retain(|replica| targets.contains(&replica.log));
     let mut log_count = 0;
     for AwaitedReplica { log, state, label, .. } in replicas {
+        // A loss of records ends attachments, which would need a second declaration.
+        fencer.declare_member_lost(log.get_incarnation_log(), server).await?;
         if declare_server_lost(runtime, store, log, state.clone(), &label).await? {
             tracing::warn!(%log, server, "an operator has declared a replica disk lost");
             log_count += 1;
@@ -90,6 +103,10 @@ pub(crate) async fn declare_lost_server(
     for (log, state) in owned_logs.into_iter().filter(|(log, _)| targets.contains(log)) {
         declare_owner_lost(runtime, store, log, state.clone(), server).await?;
         tracing::warn!(%log, server, "an operator has declared the owner of a log lost");
+        log_count += 1;
+    }
+    for (log, _) in unfenced_logs.into_iter().filter(|(log, _)| targets.contains(log)) {
+        fencer.declare_member_lost(log, server).await?;
         log_count += 1;
     }
     if log_count == 0 {

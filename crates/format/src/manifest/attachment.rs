@@ -1,7 +1,5 @@
 //! The gateway that is attached to a volume.
 
-use std::time::Duration;
-
 use crc_fast::CrcAlgorithm;
 use serde::{Deserialize, Serialize};
 
@@ -30,23 +28,15 @@ pub struct Attachment {
     pub holder: String,
     /// A takeover may have lost acknowledged writes that the gateway has yet to resend.
     pub is_replay_pending: bool,
-    /// The owner serves only the gateway under its lease, so a takeover need not wait for that lease.
-    #[serde(default)]
-    pub is_exclusive: bool,
-    /// An earlier owner may serve the gateway for this long after this manifest was stored.
+    /// Only a server of format version 3 sets it: an earlier owner may serve the gateway for this long
+    /// after this manifest was stored.
     #[serde(default)]
     pub earlier_lease_milliseconds: u64,
 }
 
 impl Attachment {
     pub fn new(position: GatewayPosition, holder: String) -> Self {
-        Self {
-            position,
-            holder,
-            is_replay_pending: false,
-            is_exclusive: false,
-            earlier_lease_milliseconds: 0,
-        }
+        Self { position, holder, is_replay_pending: false, earlier_lease_milliseconds: 0 }
     }
 }
 
@@ -76,13 +66,6 @@ impl Manifest {
     /// Returns the current attachment if its identifier is `id`.
     pub fn find_attachment(&self, id: AttachmentId) -> Option<&Attachment> {
         self.attachment.as_ref().filter(|attachment| attachment.position.attachment == id)
-    }
-
-    /// Returns for how long after a read of this manifest its attachment must not end.
-    pub fn get_earlier_lease(&self) -> Duration {
-        Duration::from_millis(
-            self.attachment.as_ref().map_or(0, |it| it.earlier_lease_milliseconds),
-        )
     }
 
     /// Reports whether `previous` has an attachment that this manifest lacks.

@@ -42,6 +42,11 @@ pub struct ReplaySource {
 }
 
 impl Manifest {
+    /// Returns the mark, unless it is that of the current owner.
+    pub fn get_inherited_mark(&self) -> Option<LogId> {
+        self.confirming_log.filter(|&log| self.owner.as_ref().is_none_or(|owner| owner.log != log))
+    }
+
     /// Reports whether only an incarnation with one of `earlier_logs` can have had unsaved writes.
     pub fn has_earlier_incarnation_as_owner(&self, earlier_logs: &[LogId]) -> bool {
         self.attachment.is_none()

@@ -121,6 +121,7 @@ impl Manifest {
             latest_attachment: _,
             connections: _,
             is_epoch_complete: _,
+            confirming_log: _,
             snapshots: _,
             last_snapshot_id,
             origin,

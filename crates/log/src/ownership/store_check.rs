@@ -12,11 +12,10 @@ use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
 use super::rounds::{ConfirmationRounds, RoundNumber};
-use crate::lease::{Fenced, Lease};
+use crate::lease::Lease;
 use crate::recovery::list_entries;
 use crate::state::{is_reverted, read_log_state};
 
-const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The least time between the starts of two overlapping reads of the log state.
 const READ_INTERVAL: Duration = Duration::from_millis(20);
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -25,9 +24,9 @@ const MAX_CONCURRENT_READ_COUNT: usize = 4;
 /// Shared by both logs of an incarnation.
 pub(crate) struct StoreCheck {
     pub(super) runtime: Runtime,
-    store: Store,
+    pub(super) store: Store,
     /// The log whose renewals extend `lease`.
-    incarnation: LogId,
+    pub(super) incarnation: LogId,
     pub(super) lease: Lease,
     /// Reads and renewals of the log state.
     pub rounds: ConfirmationRounds,
@@ -74,22 +73,6 @@ impl StoreCheck {
             }
             had_lease = has_lease;
         }
-    }
-
-    /// Repeats [`Self::fence_if_taken_over`] until a read succeeds or the lease is fenced.
-    pub(super) async fn confirm_no_takeover(&self) -> Result<(), Fenced> {
-        let check = async {
-            while let Err(error) = self.fence_if_taken_over().await {
-                tracing::warn!(%error, "cannot read the state of this server's log");
-                self.runtime.sleep(RETRY_DELAY).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = self.lease.wait_until_fenced() => {}
-            () = check => {}
-        }
-        if self.lease.is_fenced() { Err(Fenced) } else { Ok(()) }
     }
 
     pub async fn fence_if_taken_over(&self) -> Result<(), ObjectError> {

@@ -82,7 +82,7 @@ impl ActiveSet {
         let has_granted =
             |member: &Member| member.stream.get_grant_expiry() >= member.confirming_expiry;
         let answer_count = self.members.iter().filter(|member| has_granted(member)).count();
-        let rounds = &log.ownership.peer_rounds;
+        let rounds = &log.ownership.replica_rounds;
         if let Some(round) = self.pending_round.take_if(|_| self.quorums.is_confirmed(answer_count))
         {
             rounds.confirm_round(round);

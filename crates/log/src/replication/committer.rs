@@ -125,7 +125,7 @@ impl Committer {
     pub async fn start_peer_rounds(self: Arc<Self>) {
         let mut round = RoundNumber::default();
         loop {
-            round = self.log.ownership.peer_rounds.wait_for_request(round).await;
+            round = self.log.ownership.replica_rounds.wait_for_request(round).await;
             if let Some(set) = &mut self.state.lock().set {
                 set.advance_confirmation(&self.log);
             }

@@ -22,8 +22,8 @@ use crate::interface::EntrySink;
 pub use crate::interface::EvictedBlocks;
 use crate::lease::Fenced;
 use crate::renewal::delete_trimmed_entries;
+use crate::retried_writes::retry_write;
 use crate::start::{FenceGuard, create_initial_state};
-use crate::store_writes::retry_write;
 use crate::writer::write_entries;
 
 /// The second log of an incarnation. It shares the lease of the first, so both are fenced together.

@@ -6,14 +6,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use snapdisk_format::envelope::Record;
 use snapdisk_format::keys;
 use snapdisk_format::log::LogState;
 use snapdisk_format::replication::{ReplicaMember, ReplicaSet};
 use snapdisk_records::SwapOutcome;
 use snapdisk_replica::ReplicaStream;
 use snapdisk_runtime::{Instant, Watch};
-use snapdisk_store::{ETag, PutOutcome};
+use snapdisk_store::ETag;
 
 use super::active_set::ActiveSet;
 use super::committer::Committer;
@@ -21,8 +20,8 @@ use super::interface::{ReplicaCandidate, ReplicaProvider};
 use crate::RENEWALS_PER_LEASE;
 use crate::lease::Fenced;
 use crate::renewal::{ConfirmedState, create_next_state, replace_log_state};
+use crate::retried_writes::{overwrite_owned_record, retry_write};
 use crate::state::{is_reverted, read_log_state};
-use crate::store_writes::retry_write;
 
 /// How often the members of a set are checked.
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -229,19 +228,12 @@ impl SetManager {
         Ok(())
     }
 
-    /// Stores the copy that names the members if the states of both logs are damaged. Only this log
-    /// writes it, so the condition merely stops the late duplicate of an earlier version.
+    /// Stores the copy that names the members if the states of both logs are damaged.
     async fn store_set_record(&self, set: &ReplicaSet) {
         let log = &self.committer.log;
         let key = keys::get_replica_set_key(log.get_id());
-        let mut etag = self.set_record_etag.lock().clone();
-        let stored_etag = loop {
-            let swap = || log.store.compare_and_swap(&key, etag.as_ref(), set.encode(&key));
-            match retry_write(&log.runtime, swap).await {
-                PutOutcome::Applied(etag) => break etag,
-                PutOutcome::Superseded(object) => etag = object.map(|object| object.etag),
-            }
-        };
+        let etag = self.set_record_etag.lock().clone();
+        let stored_etag = overwrite_owned_record(&log.runtime, &log.store, &key, etag, set).await;
         *self.set_record_etag.lock() = Some(stored_etag);
     }
 

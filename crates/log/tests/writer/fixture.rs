@@ -23,7 +23,6 @@ pub const LATENCY: Duration = Duration::from_millis(50);
 pub const EPOCH: Epoch = Epoch(1);
 const BATCH_BYTES: u64 = 4096;
 pub const CONFIG: LogConfig = LogConfig {
-    is_clock_trusted: false,
     lease_duration: Duration::from_millis(1500),
     entry_interval: Duration::from_millis(10),
     max_entries_in_flight: 4,

@@ -147,6 +147,8 @@ impl Fixture {
             is_overloaded: false,
             summaries: Vec::new(),
             replica_set_copy: None,
+            peer_set: None,
+            fence_status: Default::default(),
             replication: Some(replication),
         };
         let key = keys::get_log_state_key(log);

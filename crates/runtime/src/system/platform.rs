@@ -5,6 +5,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
 
+use super::process_exit;
 use super::thread_pools::{
     AUXILIARY_POOL, BACKGROUND_POOL, IS_BACKGROUND_THREAD, RENEWAL_POOL, yield_processor,
 };
@@ -30,6 +31,14 @@ impl Platform for SystemPlatform {
 
     fn get_thread_cpu_time(&self) -> Option<Duration> {
         Some(read_clock(ClockId::ThreadCPUTime))
+    }
+
+    fn describe_process(&self) -> String {
+        process_exit::describe_process()
+    }
+
+    fn has_process_exited(&self, description: &str, has_same_host: bool) -> bool {
+        process_exit::has_process_exited(description, has_same_host)
     }
 
     fn get_unix_time(&self) -> Duration {

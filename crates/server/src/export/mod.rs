@@ -336,7 +336,7 @@ impl Export {
     /// Returns `value` once it may be sent as a `reply`. A snapshot has no owner, and needs no proof.
     pub async fn confirm_reply<T>(&self, reply: Reply, value: T) -> Result<T, VolumeError> {
         let Some(session) = self.get_session() else { return Ok(value) };
-        session.get_volume().confirm_reply(reply, value).await
+        Ok(session.start_proof(reply, value).confirm().await?)
     }
 
     /// Returns the error that every further request would get.

@@ -16,6 +16,7 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
+use snapdisk_log::ownership;
 use snapdisk_runtime::EventCounter;
 use snapdisk_store::{CountingStore, Operation, RequestCounts};
 
@@ -74,6 +75,12 @@ impl Collector for StatisticsCollector {
         writer.write_metric("commit_seconds", help, &statistics.requests.commit_seconds)?;
         let help = "Time that a read waited for its data and its confirmation";
         writer.write_metric("read_seconds", help, &statistics.requests.read_seconds)?;
+        let reply_counts = ownership::counters::COUNTERS.iter().map(|counter| {
+            let source = counter.get_name().trim_start_matches(ownership::counters::NAME_PREFIX);
+            (source, counter.get_count())
+        });
+        let help = "Replies by the source that proved this server's ownership";
+        writer.write_family("confirmed_replies", help, "source", reply_counts)?;
         let counters = EVENT_COUNTERS.iter().copied().flatten();
         let event_counts: BTreeMap<_, _> =
             counters.map(|counter| (counter.get_name(), counter.get_count())).collect();

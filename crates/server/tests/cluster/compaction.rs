@@ -52,8 +52,6 @@ fn one_corrupt_data_block_does_not_stop_the_compaction_of_other_segments() {
 
 fn use_segments_of_two_blocks(config: &mut ServerConfig) {
     config.object_cache.segment_bytes = 70;
-    // Otherwise each of the 26,000 successive writes waits for the store.
-    config.engine.is_clock_trusted = true;
     config.engine.commit_mode = CommitMode::CheckpointPerFlush;
 }
 

@@ -139,7 +139,7 @@ fn client_that_reads_no_replies_does_not_block_others() {
         config.connections.read_budget_bytes = 4 << 20;
         config.connections.forwarding_budget_bytes = 4 << 20;
     };
-    run_in_both_clock_modes(2, configure, async |cluster| {
+    run_in_both_confirmation_modes(2, configure, async |cluster| {
         cluster.create_volume("a").await;
         for index in 0..2 {
             let client = cluster.connect(index, "a").await;

@@ -17,7 +17,7 @@ use snapdisk_server::{Server, ServerConfig};
 use snapdisk_store::{PutCondition, StoreBackend};
 
 use crate::gateway::{expect_longest_stall, start_loads};
-use crate::harness::{Cluster, run_cluster, run_configured_cluster};
+use crate::harness::*;
 
 const VOLUME_COUNT: usize = 10;
 
@@ -99,20 +99,26 @@ fn lasting_firewall_fences_one_incarnation() {
 }
 
 #[test]
-fn volume_with_a_plain_reader_stays_until_the_lease_expires() {
+fn volume_with_a_plain_reader_leaves_a_lease_holder() {
     run_cluster(3, async |cluster| {
-        let loads = start_loads(cluster, 2).await;
-        let _reader = cluster.connect(0, "v1").await;
-        let owner = &cluster.nodes[0];
-        owner.set_store_faults(FaultConfig { hang_probability: 1.0, ..Default::default() });
-        (1..3).for_each(|index| refuse_connections(cluster, index));
-        for (name, expects_lease) in [("v0", true), ("v1", false)] {
-            let has_moved = async || cluster.get_owner_name(name).await != Some(owner.name.clone());
-            cluster.wait_until(has_moved).await;
-            assert_eq!(owner.server.get_statistics().has_lease, expects_lease, "{name}");
-        }
-        expect_longest_stall(loads, 3.0).await;
+        let reader = cluster.connect_new_volumes(0, 1).await.remove(0);
+        cluster.sleep(3.0).await;
+        assert!(replace_owner_behind_firewall(cluster).await, "the takeover awaited the lease");
+        cluster.connect(1, "v0").await.write(0, create_block(1)).await.unwrap();
+        let read = cluster.runtime.timeout(Duration::from_secs(5), reader.read(0, BLOCK_BYTES));
+        assert!(!matches!(read.await, Ok(Ok(_))), "the replaced owner answered a read");
     });
+}
+
+/// Server 0 must own `v0`. Returns whether it still holds its lease once that volume has left it.
+pub async fn replace_owner_behind_firewall(cluster: &Cluster) -> bool {
+    let owner = &cluster.nodes[0];
+    owner.set_store_faults(FaultConfig { hang_probability: 1.0, ..Default::default() });
+    (1..3).for_each(|index| refuse_connections(cluster, index));
+    let has_moved = async || cluster.get_owner_name("v0").await != Some(owner.name.clone());
+    cluster.wait_until(has_moved).await;
+    assert!(cluster.get_event_count("server_exit_detected") > 0);
+    owner.server.get_statistics().has_lease
 }
 
 #[test]
@@ -161,8 +167,9 @@ fn attachment_without_an_owner_outlasts_the_earlier_lease() {
 
 #[test]
 fn replaced_owner_refuses_no_request_under_its_lease() {
-    // No renewal or checkpoint tells the owner of the takeover.
+    // No renewal, checkpoint or peer tells the owner of the takeover.
     let configure = |config: &mut ServerConfig| {
+        config.engine.confirmation = ConfirmationMode::Store;
         config.engine.lease_duration *= 30;
         config.engine.checkpoint_interval *= 100;
     };

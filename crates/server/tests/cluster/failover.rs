@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use snapdisk_emulator::{DelayRange, FaultConfig};
 use snapdisk_nbd::HandshakeError;
+use snapdisk_server::ServerConfig;
 use snapdisk_store::{Operation, StoreBackend};
 
 use crate::damaged_restore::{disable_cache, prepare_volume};
@@ -243,7 +244,10 @@ fn server_that_is_cut_off_with_two_of_its_monitors_is_evicted() {
 
 #[test]
 fn one_server_recovers_after_all_have_crashed() {
-    run_cluster(8, async |cluster| {
+    // With peers, each set needs one of its members: see the simulator's `peer_sets` cases.
+    let configure =
+        |config: &mut ServerConfig| config.engine.confirmation = ConfirmationMode::Store;
+    run_configured_cluster(8, configure, async |cluster| {
         for index in 0..8 {
             cluster.create_volume(&format!("v{index}")).await;
             let client = cluster.connect(index, &format!("v{index}")).await;

@@ -21,10 +21,14 @@ use snapdisk_sim_runtime::{
 use snapdisk_store::{
     CountingStore, Operation, Shard, Store, StoreBackend, StoreConfig, open_backend,
 };
+pub use snapdisk_volume::ConfirmationMode;
 
 pub const BLOCK_BYTES: u32 = 4096;
 pub const VOLUME_BYTES: u64 = 1 << 30;
 const STORE_LATENCY: Duration = Duration::from_millis(50);
+/// A confirmation by the store starts within 20 ms. It is also the fallback for a silent peer.
+pub const STORE_CONFIRMATION_TIME: Duration =
+    STORE_LATENCY.saturating_add(Duration::from_millis(20));
 const SEED_COUNT: u64 = 4;
 
 pub struct Node {
@@ -45,7 +49,7 @@ pub struct Cluster {
     pub shards: Vec<Arc<FaultyStore>>,
     pub store: Store,
     configure: fn(&mut ServerConfig),
-    is_clock_trusted: bool,
+    confirmation: ConfirmationMode,
     /// Applies to the servers that start from now on.
     pub wall_clock_error_seconds: i64,
     /// Of the servers that have a failure domain, by index. They survive restarts.
@@ -68,16 +72,23 @@ pub fn run_configured_cluster(
     }
 }
 
-/// Runs `scenario` with and without a trusted clock. See [`Cluster::get_confirmation_time`].
-pub fn run_in_both_clock_modes(
+/// Runs `scenario` in both confirmation modes. See [`Cluster::get_confirmation_time`].
+pub fn run_in_both_confirmation_modes(
     server_count: usize,
     configure: fn(&mut ServerConfig),
     scenario: impl AsyncFn(&mut Cluster),
 ) {
-    for is_clock_trusted in [true, false] {
+    for confirmation in [ConfirmationMode::Peers, ConfirmationMode::Store] {
         for seed in 0..SEED_COUNT {
-            println!("seed {seed}, is_clock_trusted {is_clock_trusted}");
-            run_seed_in_clock_mode(seed, server_count, 0, is_clock_trusted, configure, &scenario);
+            println!("seed {seed}, confirmation {confirmation:?}");
+            run_seed_in_confirmation_mode(
+                seed,
+                server_count,
+                0,
+                confirmation,
+                configure,
+                &scenario,
+            );
         }
     }
 }
@@ -89,14 +100,21 @@ pub fn run_seed(
     configure: fn(&mut ServerConfig),
     scenario: impl AsyncFn(&mut Cluster),
 ) {
-    run_seed_in_clock_mode(seed, server_count, shard_count, false, configure, scenario);
+    run_seed_in_confirmation_mode(
+        seed,
+        server_count,
+        shard_count,
+        ConfirmationMode::Peers,
+        configure,
+        scenario,
+    );
 }
 
-pub fn run_seed_in_clock_mode(
+pub fn run_seed_in_confirmation_mode(
     seed: u64,
     server_count: usize,
     shard_count: usize,
-    is_clock_trusted: bool,
+    confirmation: ConfirmationMode,
     configure: fn(&mut ServerConfig),
     scenario: impl AsyncFn(&mut Cluster),
 ) {
@@ -105,7 +123,7 @@ pub fn run_seed_in_clock_mode(
         seed,
         server_count,
         shard_count,
-        is_clock_trusted,
+        confirmation,
         timeout,
         configure,
         scenario,
@@ -117,7 +135,7 @@ pub fn run_long_scenario(configure: fn(&mut ServerConfig), scenario: impl AsyncF
     let timeout = Duration::from_secs(3 * 3600);
     for seed in 0..SEED_COUNT {
         println!("seed {seed}");
-        run_seed_with_timeout(seed, 1, 0, false, timeout, configure, &scenario);
+        run_seed_with_timeout(seed, 1, 0, ConfirmationMode::Peers, timeout, configure, &scenario);
     }
 }
 
@@ -125,7 +143,7 @@ fn run_seed_with_timeout(
     seed: u64,
     server_count: usize,
     shard_count: usize,
-    is_clock_trusted: bool,
+    confirmation: ConfirmationMode,
     timeout: Duration,
     configure: fn(&mut ServerConfig),
     scenario: impl AsyncFn(&mut Cluster),
@@ -148,7 +166,7 @@ fn run_seed_with_timeout(
             objects,
             shards,
             configure,
-            is_clock_trusted,
+            confirmation,
             wall_clock_error_seconds: 0,
             replica_files: Mutex::default(),
         };
@@ -221,9 +239,9 @@ impl Node {
 
 impl Cluster {
     /// Returns the longest wait for `count` successive confirmations by the store, each of which
-    /// starts within 20 ms. Zero with a trusted clock.
+    /// starts within 20 ms. Zero if peers confirm.
     pub fn get_confirmation_time(&self, count: u32) -> Duration {
-        (STORE_LATENCY + Duration::from_millis(20)) * count * u32::from(!self.is_clock_trusted)
+        STORE_CONFIRMATION_TIME * count * u32::from(self.confirmation == ConfirmationMode::Store)
     }
 
     pub async fn start_node(&self, index: usize) -> Node {
@@ -242,7 +260,7 @@ impl Cluster {
         let requests = Arc::new(CountingStore::new(backend));
         let mut config = ServerConfig::new(&name, &name);
         config.cluster.rebalance_interval = None;
-        config.engine.is_clock_trusted = self.is_clock_trusted;
+        config.engine.confirmation = self.confirmation;
         (self.configure)(&mut config);
         let environment = Environment {
             runtime: process.get_runtime(),

@@ -54,8 +54,10 @@ fn cold_read_does_not_wait_behind_the_cold_reads_of_another_volume() {
         config.engine.commit_mode = snapdisk_volume::CommitMode::CheckpointPerFlush;
     };
     // A confirmation starts up to 20 ms after the read's own GET.
-    for (is_clock_trusted, limit_seconds) in [(true, 0.06), (false, 0.08)] {
-        run_seed_in_clock_mode(0, 2, 0, is_clock_trusted, configure, async |cluster| {
+    for (confirmation, limit_seconds) in
+        [(ConfirmationMode::Peers, 0.06), (ConfirmationMode::Store, 0.08)]
+    {
+        run_seed_in_confirmation_mode(0, 2, 0, confirmation, configure, async |cluster| {
             let clients = cluster.connect_new_volumes(0, 2).await;
             for (client, block_count) in clients.iter().zip([CONNECTION_COUNT * QUEUE_DEPTH, 256]) {
                 client.write(0, create_data(1, block_count * 4096)).await.unwrap();

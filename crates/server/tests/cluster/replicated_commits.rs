@@ -114,7 +114,7 @@ fn commits_skip_the_store_and_reach_it_in_few_entries() {
 #[test]
 fn unreachable_peer_costs_a_store_commit_and_is_replaced() {
     for is_killed in [false, true] {
-        run_in_both_clock_modes(4, use_separate_domains, async |cluster| {
+        run_in_both_confirmation_modes(4, use_separate_domains, async |cluster| {
             let client = connect_volume(cluster).await;
             commit_blocks(cluster, &client, 0..10).await;
             let [lost, kept] = [0, 1].map(|index| {
@@ -127,7 +127,7 @@ fn unreachable_peer_costs_a_store_commit_and_is_replaced() {
             }
             assert!(
                 commit_blocks(cluster, &client, 10..150).await
-                    < Duration::from_millis(100) + cluster.get_confirmation_time(1)
+                    < Duration::from_millis(100) + STORE_CONFIRMATION_TIME
             );
             assert!(!get_replication(cluster).peers.contains(&cluster.nodes[lost].name));
             assert!(commit_blocks(cluster, &client, 150..160).await < REPLICA_COMMIT_LIMIT);
@@ -264,7 +264,7 @@ fn busy_volume_exceeds_its_share_of_the_dirty_blocks_in_a_store_outage() {
 #[test]
 fn backlog_of_one_class_does_not_delay_the_other() {
     for stalled_class in [DurabilityClass::Store, DurabilityClass::Replicated] {
-        run_in_both_clock_modes(3, use_small_buffer, async |cluster| {
+        run_in_both_confirmation_modes(3, use_small_buffer, async |cluster| {
             let mut stalled_clients = cluster.connect_new_volumes(0, 24).await;
             let connect = async |number| {
                 let name = format!("r{number}");
@@ -291,7 +291,12 @@ fn backlog_of_one_class_does_not_delay_the_other() {
             }
             assert!(cluster.get_event_count("write_buffer_full") > 0);
             let latency = commit_blocks(cluster, &other_clients[0], 0..100).await;
-            assert!(latency < Duration::from_millis(100) + cluster.get_confirmation_time(1));
+            // The store confirms while a peer is cut off.
+            let confirmation_time = match stalled_class {
+                DurabilityClass::Replicated => STORE_CONFIRMATION_TIME,
+                DurabilityClass::Store => cluster.get_confirmation_time(1),
+            };
+            assert!(latency < Duration::from_millis(100) + confirmation_time);
         });
     }
 }

@@ -206,8 +206,6 @@ fn shorter_lease_of_a_later_owner_refuses_no_request() {
 #[test]
 fn request_that_starts_while_a_partitioned_owner_serves_is_refused() {
     let configure = |config: &mut ServerConfig| {
-        // Otherwise each reply needs a GET.
-        config.engine.is_clock_trusted = true;
         config.engine.lease_duration = Duration::from_secs(4);
     };
     for call in CALLS {
@@ -218,9 +216,10 @@ fn request_that_starts_while_a_partitioned_owner_serves_is_refused() {
             client.read(0, BLOCK_BYTES).await.unwrap();
             cluster.nodes[0]
                 .set_store_faults(FaultConfig { error_probability: 1.0, ..Default::default() });
+            // The peers cannot reach the owner, and take over. They confirm its reads until the fence.
             for peer in ["server-1", "server-2"] {
-                cluster.network.set_route_blocked(peer, "server-0", true);
-                cluster.network.set_route_blocked("server-0", peer, true);
+                cluster.network.set_redirect(peer, "server-0", Some(String::new()));
+                cluster.network.reset_connections(peer, "server-0");
             }
             let find_last_read = async {
                 let mut served_at = None;
@@ -858,12 +857,44 @@ fn replacement_does_not_take_a_new_replicated_owner_for_ended() {
     check_snapshot_through_replacement(true);
 }
 
+#[test]
+fn replacement_does_not_take_an_owner_with_peers_for_ended() {
+    run_configured_cluster(3, replace_first_of_three_servers, async |cluster| {
+        let client = cluster.connect_new_volumes(0, 1).await.remove(0);
+        cluster.sleep(5.0).await;
+        let set_isolated = |node: &Node, is_isolated| {
+            node.set_store_faults(FaultConfig {
+                is_unavailable: is_isolated,
+                ..Default::default()
+            });
+            cluster.network.set_route_blocked("server-3", &node.name, is_isolated);
+        };
+        cluster.nodes.iter().for_each(|node| set_isolated(node, true));
+        cluster.nodes.iter().for_each(|node| node.process.pause_and_stop_clock());
+        let replacement = cluster.start_node(3).await;
+        cluster.sleep(1.0).await;
+        cluster.nodes.iter().for_each(|node| node.process.resume());
+        client.write(0, create_block(2)).await.unwrap();
+        let read_loss = async |server: Server| server.volumes.read_write_loss("v0").await;
+        let reading = replacement.call(read_loss).await.unwrap().unwrap();
+        assert_eq!(
+            reading.id,
+            snapdisk_api::LossReadingId::None,
+            "a running owner counts as ended"
+        );
+    });
+}
+
+fn replace_first_of_three_servers(config: &mut ServerConfig) {
+    if config.name == "server-3" {
+        (config.name, config.nbd_address) = ("server-0".into(), "server-0".into());
+    }
+}
+
 fn check_snapshot_through_replacement(is_acquisition_recent: bool) {
     let configure = |config: &mut ServerConfig| {
         config.cluster.failure_domain = Some(config.name.clone());
-        if config.name == "server-3" {
-            (config.name, config.nbd_address) = ("server-0".into(), "server-0".into());
-        }
+        replace_first_of_three_servers(config);
     };
     run_configured_cluster(3, configure, async |cluster| {
         let (name, durability) = ("v0".into(), Some(snapdisk_api::DurabilityClass::Replicated));
@@ -888,7 +919,12 @@ fn check_snapshot_through_replacement(is_acquisition_recent: bool) {
             client.flush().await.unwrap();
         }
         let faults = FaultConfig { is_unavailable: true, ..FaultConfig::default() };
-        cluster.nodes[0].set_store_faults(faults);
+        cluster.nodes[0].set_store_faults(faults.clone());
+        // Otherwise the peers' takeover races with the owner's last write.
+        let log = cluster.read_manifest("v0").await.owner.unwrap().log;
+        let key_substring = snapdisk_format::keys::get_log_state_key(log);
+        let faults = FaultConfig { key_substring, ..faults };
+        cluster.nodes[1..3].iter().for_each(|peer| peer.set_store_faults(faults.clone()));
         cluster.nodes.push(cluster.start_node(3).await);
         cluster.sleep(1.0).await;
         client.write(0, create_block(2)).await.unwrap();
@@ -899,6 +935,7 @@ fn check_snapshot_through_replacement(is_acquisition_recent: bool) {
         let kill_owner = async {
             cluster.sleep(0.15).await;
             cluster.kill_node(0);
+            cluster.nodes[1..3].iter().for_each(|peer| peer.set_store_faults(Default::default()));
         };
         let (result, ()) = futures::join!(create_snapshot, kill_owner);
         assert_eq!(result, REFUSAL, "a snapshot lacks an acknowledged write");

@@ -66,7 +66,7 @@ fn writer_survives_a_stalled_move_after_another_has_left() {
 fn concurrent_writers_survive_a_stalled_move_through_a_third_server() {
     // The bug is a race between the move and the writes, so the move starts at many offsets.
     let configurations: [fn(&mut snapdisk_server::ServerConfig); 2] =
-        [|_| (), |config| config.engine.is_clock_trusted = true];
+        [|_| (), |config| config.engine.confirmation = ConfirmationMode::Store];
     for configure in configurations {
         for offset_index in 0..16 {
             run_configured_cluster(3, configure, async |cluster| {

@@ -45,13 +45,23 @@ fn age_of_a_write_includes_a_pause_that_stops_the_only_servers_clock() {
 /// Both writes arrive at the end of the pause, before any response of the store.
 #[test]
 fn write_that_is_replaced_before_a_stop_is_detected_is_not_acknowledged() {
-    run_cluster(1, async |cluster| {
+    check_write_before_detection(1);
+}
+
+/// The peers would confirm the later write at once, and their clocks reveal no stop.
+#[test]
+fn write_is_not_replaced_after_a_stop_of_the_whole_peer_sets_clocks() {
+    check_write_before_detection(3);
+}
+
+fn check_write_before_detection(server_count: usize) {
+    run_cluster(server_count, async |cluster| {
         let second = cluster.connect_new_volumes(0, 1).await.remove(0);
         let first = cluster.connect(0, "v0").await;
         cluster.sleep(3.0).await;
-        cluster.nodes[0].process.pause_and_stop_clock();
+        cluster.nodes.iter().for_each(|node| node.process.pause_and_stop_clock());
         cluster.sleep(4.0).await;
-        cluster.nodes[0].process.resume();
+        cluster.nodes.iter().for_each(|node| node.process.resume());
         let later_write = second.write(0, create_block(2));
         cluster.sleep(0.005).await;
         first.write(0, create_block(1)).await.ok();

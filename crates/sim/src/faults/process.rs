@@ -99,7 +99,7 @@ impl FaultInjector {
         let Some(Claim { node, .. }) = &self.claim_node(self.cluster.pick_node()) else { return };
         let held_request = self.pause_at_await_point(node).await;
         self.record_fault("fault_pause", &node.name);
-        if !self.cluster.config.server.engine.is_clock_trusted && self.random.draw_bool(0.5) {
+        if self.random.draw_bool(0.5) {
             tracing::info!(node.name, "the clock stops");
             self.cluster.runtime.mark_coverage("fault_stopped_clock");
             node.get_process().pause_and_stop_clock();

@@ -119,11 +119,17 @@ impl StoreState {
         if let Some(old) = lost.or(stored).filter(|old| !replaces_damage(old)) {
             let is_valid = new.version == old.version + 1
                 && new.trim_point >= old.trim_point
+                && (old.phase == LogPhase::Open || new.peer_set == old.peer_set)
                 && match (old.phase, new.phase) {
                     (LogPhase::Open, _) => true,
                     (LogPhase::Revoked, phase) => phase != LogPhase::Open,
                     (LogPhase::Sealing, LogPhase::Sealing | LogPhase::Closed { .. }) => true,
                     (LogPhase::Closed { .. }, LogPhase::Reclaimed) => true,
+                    (LogPhase::Closed { .. }, _) => {
+                        let LogState { version, commit_id, fence_status, .. } = new;
+                        fence_status > old.fence_status
+                            && new == LogState { version, commit_id, fence_status, ..old.clone() }
+                    }
                     _ => false,
                 };
             assert!(is_valid, "invalid change of log {log}\nold: {old:?}\nnew: {new:?}");

@@ -47,8 +47,6 @@ pub struct MonitoredStore {
     /// Reads block maps from `memory`, without latency or faults.
     object_cache: ObjectCache,
     state: Mutex<StoreState>,
-    /// The owners that have lost a volume while they held their leases.
-    replaced_owners: Mutex<Vec<(VolumeId, LogId)>>,
     /// Held from a manifest's application until its roots are known, which delays any DELETE.
     segments_by_root: tokio::sync::Mutex<BTreeMap<Location, BTreeSet<SegmentId>>>,
 }
@@ -67,7 +65,6 @@ impl MonitoredStore {
                 .await,
             memory,
             state: Mutex::default(),
-            replaced_owners: Mutex::default(),
             segments_by_root: tokio::sync::Mutex::default(),
         })
     }
@@ -264,26 +261,12 @@ impl MonitoredStore {
         self.state.lock().replace_log_state(log, log_state);
     }
 
-    /// Only an exclusive attachment leaves an owner that holds its lease, and it outlasts that lease.
-    fn check_owner_leases(&self, new: &Manifest) {
+    fn count_early_acquisition(&self, new: &Manifest) {
         let old = self.state.lock().manifests.get(&new.id).map(|record| record.manifest.clone());
-        let Some(old) = old.filter(|_| new.state != VolumeState::Discarded) else { return };
-        let mut replaced_owners = self.replaced_owners.lock();
-        replaced_owners.retain(|&(_, log)| self.has_lease(log));
-        if let Some(owner) = old.owner.as_ref().filter(|_| new.epoch > old.epoch)
-            && new.owner != old.owner
-            && self.has_lease(owner.log)
-        {
-            let is_exclusive = old.attachment.as_ref().is_some_and(|it| it.is_exclusive);
-            assert!(is_exclusive, "{} is taken from {owner:?}, which holds its lease", old.name);
+        let old_owner = old.filter(|old| new.epoch > old.epoch).and_then(|old| old.owner);
+        if old_owner.is_some_and(|it| new.owner.as_ref() != Some(&it) && self.has_lease(it.log)) {
             self.simulation.get_runtime().mark_coverage("volume_taken_from_lease_holder");
-            replaced_owners.push((new.id, owner.log));
         }
-        assert!(
-            !new.ends_attachment(&old) || replaced_owners.iter().all(|(id, _)| *id != new.id),
-            "the attachment of {} ends while an earlier owner holds its lease",
-            old.name
-        );
     }
 
     fn get_object_size(&self, object: ObjectId) -> Option<u64> {
@@ -316,7 +299,7 @@ impl MonitoredStore {
         manifest: Manifest,
         segments_by_root: &mut BTreeMap<Location, BTreeSet<SegmentId>>,
     ) {
-        self.check_owner_leases(&manifest);
+        self.count_early_acquisition(&manifest);
         let mut segments = BTreeSet::new();
         let snapshot_roots = manifest.snapshots.iter().map(|snapshot| &snapshot.root);
         for root in snapshot_roots.chain([&manifest.root]) {

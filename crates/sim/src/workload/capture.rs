@@ -58,7 +58,6 @@ impl Workload {
         let default_lease = self.cluster.config.server.engine.lease_duration;
         // The shortest lease of the servers that receive an attempt.
         let min_lease = Mutex::new(Duration::MAX);
-        let is_clock_trusted = self.cluster.config.server.engine.is_clock_trusted;
         // A restarted owner can refuse the call before its takeover has changed the token.
         let first_manifest = find_manifest();
         let pending_loss_id =
@@ -74,7 +73,7 @@ impl Workload {
             let (cluster, first_manifest) = (self.cluster.clone(), first_manifest.clone());
             async move {
                 // An age without a reading needs a server whose clock never stops.
-                let reading = match expected_token.is_none() && !is_clock_trusted {
+                let reading = match expected_token.is_none() {
                     true => server.volumes.read_write_loss(&name).await?,
                     false => None,
                 };

@@ -32,7 +32,7 @@ const SETTLING_DURATION: Duration = Duration::from_secs(3);
 enum Action {
     /// A plain connection stays open on the old owner throughout.
     KeepReader,
-    /// Like `KeepReader`, for one that opens during the CAS that makes the attachment exclusive.
+    /// Like `KeepReader`, for one that opens during a CAS of the manifest.
     RaceReader,
     OpenReader,
     OpenNewToken,

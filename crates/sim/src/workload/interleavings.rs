@@ -6,6 +6,7 @@ mod cloned_gateways;
 mod gateway;
 mod lost_objects;
 mod pauses;
+mod peer_sets;
 mod shutdown;
 mod single_writer;
 mod snapshot_holds;
@@ -76,6 +77,7 @@ pub enum Interleaving {
     LostStateAndEntry,
     RevertedState,
     StoppedClock,
+    PeerSetPause,
     LateRenewal,
     CollectionBeforePin,
     EffectDuringRefusal,
@@ -111,7 +113,7 @@ impl Interleaving {
         Self::LostReplayedEntry,
     ];
     /// These cost more time, and leave no damage, so they come first.
-    const RARE: [Self; 21] = [
+    const RARE: [Self; 22] = [
         Self::DuplicateAfterLostName,
         Self::FullGatewayMemory,
         Self::DetachBeforeReplay,
@@ -122,6 +124,7 @@ impl Interleaving {
         Self::LostPinAndCopy,
         Self::DuplicateDrain,
         Self::StoppedClock,
+        Self::PeerSetPause,
         Self::LateRenewal,
         Self::CollectionBeforePin,
         Self::EffectDuringRefusal,
@@ -211,6 +214,7 @@ impl Workload {
             Interleaving::LostStateAndEntry => round.lose_state_and_entry().await,
             Interleaving::RevertedState => round.revert_state_and_lose_entry().await,
             Interleaving::StoppedClock => round.read_after_clock_stop().await,
+            Interleaving::PeerSetPause => round.read_after_peer_set_pause().await,
             Interleaving::LateRenewal => round.delay_last_renewal().await,
             Interleaving::CollectionBeforePin => round.collect_before_pin().await,
             Interleaving::EffectDuringRefusal => round.apply_request_during_refusal().await,
@@ -278,10 +282,7 @@ impl Round<'_> {
         network.set_route_blocked(&forwarder.name, &owner.name, true);
         drop(client.write(0, create_block(OLD_VALUE)));
         runtime.sleep(DELIVERY_DELAY).await;
-        match self.cluster.config.server.engine.is_clock_trusted {
-            true => forwarder.get_process().pause(),
-            false => forwarder.get_process().pause_and_stop_clock(),
-        }
+        forwarder.get_process().pause_and_stop_clock();
         drop(client);
         self.workload.wait_for_close_delivery().await;
         // The volume may have moved to the paused server.

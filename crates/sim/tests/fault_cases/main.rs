@@ -7,6 +7,7 @@ mod fencing;
 mod fixture;
 mod gateway;
 mod idle_release;
+mod peer_sets;
 mod repeated_requests;
 mod stopped_clocks;
 mod store;

@@ -180,7 +180,9 @@ async fn measure_cached_reads(fixture: &Fixture, client: &CheckedClient) -> Dura
 
 #[test]
 fn reads_share_at_most_fifty_store_requests_a_second() {
-    run_scenario(&create_config(), async |fixture| {
+    let mut config = create_config();
+    config.server.engine.confirmation = snapdisk_volume::ConfirmationMode::Store;
+    run_scenario(&config, async |fixture| {
         let client = fixture.connect_write_back(fixture.get_node(0)).await;
         client.write(0, BLOCK_BYTES, true).await.unwrap();
         let initial_count = fixture.get_event_count("confirmation_read_sent");
@@ -211,10 +213,9 @@ fn peers_confirm_reads_with_and_without_the_store() {
 }
 
 #[test]
-fn trusted_clock_needs_no_confirmation() {
-    let mut config = create_config();
-    config.server.engine.is_clock_trusted = true;
-    run_scenario(&config, async |fixture| {
+fn peer_set_confirms_reads_of_the_store_class() {
+    run_scenario(&create_config(), async |fixture| {
+        fixture.prepare_volume(DurabilityClass::Store).await;
         let client = fixture.connect_write_back(fixture.get_node(0)).await;
         client.write(0, BLOCK_BYTES, true).await.unwrap();
         let latency = measure_cached_reads(fixture, &client).await;

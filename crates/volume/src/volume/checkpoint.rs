@@ -347,17 +347,14 @@ impl Volume {
         if output.is_ok() {
             next = edited;
         }
+        self.fence_earlier_owner(&next).await?;
         let is_release = next.owner.is_none();
         let ends_epoch = is_release || next.is_epoch_complete;
         let mut manifest = self.get_manifest();
         archive_manifest_requests(&context.store, &manifest, &mut next).await?;
-        let earlier_lease_expiry = self.0.state.read(State::get_earlier_lease_expiry);
-        if next.ends_attachment(&manifest) && runtime.now() < earlier_lease_expiry {
-            runtime.mark_coverage("detach_awaited_earlier_lease");
-            runtime.sleep_until(earlier_lease_expiry).await;
-        }
-        self.0.state.update(|state| state.record_exclusivity(&mut next, runtime.now()));
         self.0.state.update(|state| state.record_write_cache(&mut next));
+        let may_mark = context.request_peer_set();
+        self.0.state.update(|state| state.record_mark(&mut next, may_mark, covered.is_some()));
         if next != manifest.value {
             next.last_write_loss = self.get_last_write_loss();
             let saves_all_writes =

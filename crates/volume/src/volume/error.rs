@@ -1,5 +1,6 @@
 //! Errors of an owned volume.
 
+use snapdisk_log::fence::FenceError;
 use snapdisk_log::lease::Fenced;
 use snapdisk_records::ObjectError;
 use snapdisk_write_order::WriteRefusal;
@@ -37,6 +38,8 @@ pub enum VolumeError {
     SingleWriterUnsupported,
     #[error(transparent)]
     WriteRefused(#[from] WriteRefusal),
+    #[error(transparent)]
+    Unfenced(#[from] FenceError),
     #[error(transparent)]
     Object(#[from] ObjectError),
 }

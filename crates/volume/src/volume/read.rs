@@ -67,7 +67,7 @@ impl Session {
             let fetch = |plan| async move {
                 Ok(slice_request(self.read_planned_blocks(plan).await?.into(), offset, length))
             };
-            match self.volume.start_proof(Reply::Query, &plan).fetch_content(fetch).await {
+            match self.start_proof(Reply::Query, &plan).fetch_content(fetch).await {
                 Ok(data) => return Ok(data),
                 Err(error) => plan = self.renew_plan(plan, error).await?,
             }
@@ -99,7 +99,7 @@ impl Session {
             remaining.start = plan.blocks.end;
             self.volume.0.context.runtime.yield_now().await;
         }
-        Ok(self.volume.start_proof(Reply::Query, clip_to_request(blocks, offset, length)))
+        Ok(self.start_proof(Reply::Query, clip_to_request(blocks, offset, length)))
     }
 
     /// Makes the applied writes to a range durable. Returns at once if they already are.
@@ -139,7 +139,7 @@ impl Session {
         };
         let (blocks, root) = self.read_when_serving(locate).await?;
         self.volume.0.reader.prefetch(&root, blocks).await;
-        Ok(self.volume.start_proof(Reply::Heartbeat, ()))
+        Ok(self.start_proof(Reply::Heartbeat, ()))
     }
 
     /// Reads the whole blocks that a partial write modifies, and returns the plan that found them.

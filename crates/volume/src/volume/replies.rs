@@ -1,8 +1,7 @@
 //! The proof of ownership that each kind of reply needs.
 
-use snapdisk_log::ownership::{Proof, Unconfirmed};
+use snapdisk_log::ownership::Proof;
 
-use super::state::State;
 use super::{Volume, VolumeError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,24 +23,22 @@ pub enum Reply {
     ManifestLookup,
 }
 
-impl Volume {
-    fn select_proof(&self, reply: Reply) -> Proof {
-        match reply {
-            Reply::Commit | Reply::GatewayProgress | Reply::Heartbeat => Proof::Lease,
-            Reply::Query | Reply::UnflushedWrite | Reply::PlainFlush => Proof::Round,
-            // A takeover of an exclusive attachment waits for no lease, even with a trusted clock.
-            Reply::ManifestLookup if self.0.state.read(State::may_be_exclusive) => Proof::LogState,
-            Reply::ManifestLookup => Proof::Round,
+impl Reply {
+    /// Returns the proof that suffices without the volume's mark.
+    pub(super) fn select_proof(self) -> Proof {
+        match self {
+            Self::Commit | Self::GatewayProgress | Self::Heartbeat => Proof::Lease,
+            Self::Query | Self::UnflushedWrite | Self::PlainFlush | Self::ManifestLookup => {
+                Proof::Round
+            }
         }
     }
+}
 
-    /// Starts the proof that a `reply` with the content `value` needs.
-    pub fn start_proof<T>(&self, reply: Reply, value: T) -> Unconfirmed<'_, T> {
-        self.0.log.get_ownership().start_proof(self.select_proof(reply), value)
-    }
-
+impl Volume {
     /// Returns `value` once it may be sent as a `reply`.
     pub async fn confirm_reply<T>(&self, reply: Reply, value: T) -> Result<T, VolumeError> {
-        Ok(self.start_proof(reply, value).confirm().await?)
+        let ownership = self.0.log.get_ownership();
+        Ok(ownership.start_proof(reply.select_proof(), value).confirm().await?)
     }
 }

@@ -109,12 +109,13 @@ impl Volume {
         };
         let result =
             self.0.state.update_when(|state| state.check_serving().map(|_| open(state))).await;
-        if result.is_ok() && !kind.is_gateway() {
-            self.end_exclusivity().await?;
-            if is_write_back && self.0.state.read(State::may_write_cache_be_disabled) {
-                self.0.context.runtime.mark_coverage("write_cache_enabled");
-                let Ok(()) = self.update_manifest(UpdateKind::Metadata, keep_manifest).await?;
-            }
+        if result.is_ok()
+            && !kind.is_gateway()
+            && is_write_back
+            && self.0.state.read(State::may_write_cache_be_disabled)
+        {
+            self.0.context.runtime.mark_coverage("write_cache_enabled");
+            let Ok(()) = self.update_manifest(UpdateKind::Metadata, keep_manifest).await?;
         }
         // A replaced owner does not know the current token, and a gateway must not return to it.
         let result = self.confirm_reply(Reply::ManifestLookup, result).await?;
@@ -123,7 +124,9 @@ impl Volume {
             saved = self.0.acquired_version.clone() => saved.map_err(|_| VolumeError::Fenced)?,
             error = self.wait_until_ended() => return Err(error),
         }
-        self.start_exclusivity();
+        if result.is_ok() {
+            self.start_marking();
+        }
         result
     }
 
@@ -249,8 +252,11 @@ impl Session {
         self.volume.0.state.update(|state| {
             if self.kind.is_gateway() && self.check_validity(state).is_ok() {
                 state.finish_replay();
+                // Unlike `Open`, this proves that the gateway has left every earlier owner.
+                state.release_inherited_mark();
             }
         });
+        self.volume.start_marking();
     }
 
     /// Returns the error that every further request would get.
@@ -288,7 +294,7 @@ impl Session {
         self.volume.0.state.update_when(try_update).await
     }
 
-    fn check_validity(&self, state: &State) -> Result<(), VolumeError> {
+    pub(super) fn check_validity(&self, state: &State) -> Result<(), VolumeError> {
         self.kind.check_validity(state)?;
         if self.kind.is_gateway() { state.check_link(self.link_number) } else { Ok(()) }
     }

@@ -16,7 +16,8 @@ use clap::parser::ValueSource;
 use futures::FutureExt;
 use futures::future::join_all;
 use snapdisk_runtime::system::{
-    FileDisk, SystemDurableFile, SystemNetwork, create_runtime, reserve_threads,
+    FileDisk, SystemDurableFile, SystemNetwork, create_runtime, record_process_start,
+    reserve_threads,
 };
 use snapdisk_runtime::{Disk, DurableFile, Network};
 use snapdisk_security::ServerCredentials;
@@ -110,6 +111,9 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
     let listener = Arc::new(nbd_socket.listen(LISTEN_BACKLOG).context("cannot use --nbd-listen")?);
     let api_listener = api_socket.listen(LISTEN_BACKLOG).context("cannot use --api-listen")?;
     let authenticator = credentials.clone().map(|credentials| credentials as _);
+    if settings.trust_clock.is_some() {
+        tracing::warn!("trust_clock is ignored, since peers confirm replies without a clock");
+    }
     let environment = Environment {
         runtime: runtime.clone(),
         backend: backend.clone(),
@@ -237,7 +241,16 @@ fn open_in_directory<T>(
     file_name: &str,
     open: impl FnOnce(&Path) -> io::Result<T>,
 ) -> Result<T> {
-    match std::fs::create_dir_all(directory).and_then(|()| open(&directory.join(file_name))) {
+    let open_files = |()| {
+        let file = open(&directory.join(file_name))?;
+        // A full or damaged disk must not stop the server, since this only spares an operator's action.
+        if let Err(error) = record_process_start(&directory.join(format!("{file_name}.processes")))
+        {
+            tracing::warn!(flag, %error, "cannot record this process in its directory");
+        }
+        Ok(file)
+    };
+    match std::fs::create_dir_all(directory).and_then(open_files) {
         Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
             bail!("another server uses {flag} {}", directory.display())
         }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use snapdisk_api::validate_name;
 use snapdisk_server::ServerConfig;
 use snapdisk_store::{Addressing, S3Config, parse_locations};
-use snapdisk_volume::CommitMode;
+use snapdisk_volume::{CommitMode, ConfirmationMode};
 
 use crate::arguments::{Size, parse_address};
 use crate::process::{LogFormat, get_host_name};
@@ -120,7 +120,13 @@ pub struct Settings {
     /// Whether to move volumes to less loaded servers [default: true]
     #[arg(long, value_name = "BOOL", help_heading = "Tuning")]
     pub rebalancing: Option<bool>,
-    /// Whether replies need only the lease; unsafe if a pause can stop this machine's clock [default: false]
+    /// What confirms that this server owns a volume: peers or store [default: peers]
+    #[arg(long, value_name = "MODE", value_parser = parse_variant::<ConfirmationMode>, help_heading = "Tuning")]
+    pub confirmation: Option<ConfirmationMode>,
+    /// The number of other servers that confirm this server's replies [default: 3]
+    #[arg(long, value_name = "COUNT", help_heading = "Tuning")]
+    pub confirming_peers: Option<usize>,
+    /// Ignored, since peers confirm replies without a clock
     #[arg(long, value_name = "BOOL", help_heading = "Tuning")]
     pub trust_clock: Option<bool>,
     /// The limit on NBD, gateway and forwarded connections [default: 4096]
@@ -253,7 +259,10 @@ impl Settings {
         object_cache.is_compression_enabled =
             self.compression.unwrap_or(object_cache.is_compression_enabled);
         store.is_hedging_enabled = self.hedging.unwrap_or(store.is_hedging_enabled);
-        engine.is_clock_trusted = self.trust_clock.unwrap_or(engine.is_clock_trusted);
+        engine.confirmation = self.confirmation.unwrap_or(engine.confirmation);
+        if let Some(count) = check_range("confirming-peers", self.confirming_peers, 1..=5)? {
+            cluster.confirming_peer_count = count;
+        }
         cluster.rebalance_interval.take_if(|_| self.rebalancing == Some(false));
         let failure_domain = self.failure_domain.as_deref().unwrap_or(&host).trim();
         validate_name("failure domain", failure_domain)?;

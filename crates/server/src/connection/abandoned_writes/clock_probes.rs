@@ -106,10 +106,7 @@ impl ClockProbes {
     /// compare with, or else for a peer's clock. Afterwards the monitor knows the stops between
     /// `since` and this call.
     pub async fn check_clock(&self, log: LogId, since: Instant) -> Result<(), StoreError> {
-        let Node { runtime, store, engine_config, .. } = &*self.node;
-        if engine_config.is_clock_trusted {
-            return Ok(());
-        }
+        let Node { runtime, store, .. } = &*self.node;
         let key = get_log_state_key(log);
         // The store is preferred, since a peer's clock can have stopped together with this one.
         let check_peers = async {

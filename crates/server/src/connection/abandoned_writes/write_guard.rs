@@ -39,10 +39,9 @@ pub(in crate::connection) struct AbandonedWriteFilter {
     runtime: Runtime,
     config: ConnectionConfig,
     peers: Arc<Peers>,
-    is_clock_trusted: bool,
     clock_monitor: Arc<ClockMonitor>,
     pub clock_probes: Arc<ClockProbes>,
-    _sampling_task: Option<Task<()>>,
+    _sampling_task: Task<()>,
     _date_task: Task<()>,
     confirmation_timeout: Duration,
     histories: Arc<WriteHistories>,
@@ -56,13 +55,10 @@ impl AbandonedWriteFilter {
         histories: Arc<WriteHistories>,
     ) -> Self {
         let runtime = cluster.node.runtime.clone();
-        let is_clock_trusted = cluster.node.engine_config.is_clock_trusted;
         let clock_probes = Arc::new(ClockProbes::new(cluster));
         Self {
             _date_task: runtime.spawn(clock_probes.clone().fetch_dates()),
-            _sampling_task: (!is_clock_trusted)
-                .then(|| runtime.spawn(clock_probes.clone().sample_clocks(histories.clone()))),
-            is_clock_trusted,
+            _sampling_task: runtime.spawn(clock_probes.clone().sample_clocks(histories.clone())),
             clock_monitor: cluster.node.clock_monitor.clone(),
             clock_probes,
             forwarded_clients: ForwardedClients::new(
@@ -93,8 +89,7 @@ impl AbandonedWriteFilter {
             connection,
             monitor,
             client: forwarder.map(ForwardedClient::new),
-            needs_store_dates: !self.is_clock_trusted
-                && manifest.epoch_durability == Durability::Replicated,
+            needs_store_dates: manifest.epoch_durability == Durability::Replicated,
             writer: OnceLock::new(),
             opened_at,
             start_time: Instant::default(),
@@ -132,9 +127,6 @@ impl AbandonedWriteFilter {
         opened_at: Instant,
         resend_time: Instant,
     ) -> Instant {
-        if self.is_clock_trusted {
-            return resend_time;
-        }
         let (handshake_at, stall_limit) = (monitor.get_start_time(), self.config.stall_limit);
         self.clock_monitor.correct_resend_time(resend_time, handshake_at, opened_at, stall_limit)
     }

@@ -9,7 +9,6 @@ use snapdisk_api::{
 };
 use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_blockmap::object_cache::{ObjectCache, ObjectCacheConfig};
-use snapdisk_emulator::FaultConfig;
 use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord};
 use snapdisk_format::envelope::{Record, get_frame_version};
 use snapdisk_format::{FORMAT_VERSION, MIN_ACTIVE_FORMAT_VERSION, keys};
@@ -19,7 +18,8 @@ use snapdisk_store::{PutCondition, Store, StoreBackend, StoreConfig};
 use snapdisk_volume::{Engine, EngineConfig};
 
 use super::bucket::Bucket;
-use crate::harness::{Cluster, create_block, get_write_back_name, run_configured_cluster};
+use crate::early_takeover::replace_owner_behind_firewall;
+use crate::harness::{Cluster, create_block, run_configured_cluster};
 use crate::settings::{add_node, shorten_settings_of_third_server};
 
 const OLD_ADDRESS: &str = "old";
@@ -111,6 +111,22 @@ async fn expect_old_format(cluster: &Cluster) {
     assert_eq!(status.outdated_servers, [OLD_ADDRESS]);
 }
 
+/// A server of format version 3 that trusts its clock replies until its lease expires.
+#[test]
+fn acquisition_awaits_the_lease_during_an_upgrade() {
+    run_configured_cluster(0, configure_server, async |cluster| {
+        let _old_server = start_old_server(cluster).await;
+        for index in [0, 1, 3] {
+            cluster.nodes.push(cluster.start_node(index).await);
+        }
+        create_volume(cluster, "v0").await;
+        let _reader = cluster.connect(0, "v0").await;
+        cluster.sleep(5.0).await;
+        assert_eq!(cluster.read_manifest("v0").await.confirming_log, None);
+        assert!(!replace_owner_behind_firewall(cluster).await, "the old owner holds its lease");
+    });
+}
+
 #[test]
 fn shorter_lease_of_a_later_owner_refuses_no_request_during_an_upgrade() {
     let configure = |config: &mut ServerConfig| {
@@ -143,50 +159,6 @@ fn shorter_lease_of_a_later_owner_refuses_no_request_during_an_upgrade() {
                 async |server: Server| server.volumes.create_snapshot(context, "v0", request).await;
             cluster.nodes[2].call(create).await.unwrap();
         }
-    });
-}
-
-/// With a trusted clock, an owner serves until just before its takeover.
-#[test]
-fn request_that_starts_while_a_partitioned_owner_serves_is_refused_during_an_upgrade() {
-    let configure = |config: &mut ServerConfig| {
-        configure_server(config);
-        config.engine.is_clock_trusted = true;
-        config.engine.lease_duration = Duration::from_secs(4);
-    };
-    run_configured_cluster(0, configure, async |cluster| {
-        let _old_server = start_old_server(cluster).await;
-        for index in [0, 1] {
-            cluster.nodes.push(cluster.start_node(index).await);
-        }
-        cluster.sleep(3.0).await;
-        assert_eq!(get_status(cluster).await.format_version, MIN_ACTIVE_FORMAT_VERSION);
-        create_volume(cluster, "v0").await;
-        let export_name = get_write_back_name(&cluster.read_manifest("v0").await);
-        let client = cluster.connect(0, &export_name).await;
-        cluster.sleep(2.0).await;
-        let faults = FaultConfig { error_probability: 1.0, ..FaultConfig::default() };
-        cluster.nodes[0].set_store_faults(faults);
-        cluster.set_link_blocked(0, 1, true);
-        let find_last_acknowledgement = async {
-            loop {
-                let (now, write) = (cluster.runtime.now(), client.write(0, create_block(1)));
-                let result = cluster.runtime.timeout(Duration::from_millis(200), write).await;
-                if !matches!(result, Ok(Ok(_))) {
-                    return now;
-                }
-            }
-        };
-        let (started_at, _) = futures::join!(find_last_acknowledgement, cluster.connect(1, "v0"));
-        let age = cluster.runtime.now() - started_at;
-        assert!(age < Duration::from_millis(1800), "the takeover followed the write by {age:?}");
-        let context = RequestContext { age, ..RequestId(1).into() };
-        let request = CreateSnapshotRequest { name: "saved".into() };
-        let create =
-            async |server: Server| server.volumes.create_snapshot(context, "v0", request).await;
-        let result = cluster.nodes[1].call(create).await;
-        let error = result.expect_err("a snapshot lacks an acknowledged write");
-        assert_eq!(error.code, ErrorCode::FailedPrecondition);
     });
 }
 

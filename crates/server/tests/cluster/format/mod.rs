@@ -32,9 +32,24 @@ fn run_on_bucket(bucket: &Bucket, scenario: impl AsyncFn(&mut Cluster)) {
         bucket.upload(cluster).await;
         bucket::open_layout(cluster).await.unwrap();
         let node = cluster.start_node(writer::SERVER_COUNT).await;
+        let declare = declare_writers_lost(node.process.get_runtime(), node.server.clone());
+        drop(node.process.run_task(declare));
         cluster.nodes.push(node);
         scenario(cluster).await;
     });
+}
+
+/// The hosts of the servers that wrote a bucket are gone, so no process can prove their exits.
+async fn declare_writers_lost(runtime: snapdisk_runtime::Runtime, server: Server) {
+    loop {
+        let logs = server.get_status().await.map(|status| status.waiting_logs).unwrap_or_default();
+        for log in logs {
+            if log.is_awaiting_fence {
+                drop(server.declare_server_lost(&log.owner).await);
+            }
+        }
+        runtime.sleep(std::time::Duration::from_secs(1)).await;
+    }
 }
 
 async fn run_check(cluster: &Cluster) -> CheckReport {
@@ -64,7 +79,10 @@ async fn detach_dead_gateway(cluster: &Cluster) {
     let detach = async |server: Server| {
         server.volumes.detach_volume(snapdisk_api::RequestId(u64::MAX), "attached", request).await
     };
-    cluster.nodes[0].call(detach).await.unwrap();
+    while let Err(error) = cluster.nodes[0].call(detach.clone()).await {
+        assert!(error.message.contains("declare-lost"), "{error}");
+        cluster.sleep(1.0).await;
+    }
 }
 
 /// Reads every byte before and after a collection, and then writes on top of the old maps.

@@ -192,7 +192,7 @@ fn write_after_an_outage_is_stored_within_half_a_second() {
 }
 
 /// Returns a client that has committed 100 blocks, and the task of its gateway.
-async fn attach_exclusive_gateway(cluster: &Cluster) -> (Client, snapdisk_runtime::Task<()>) {
+async fn attach_gateway_and_commit(cluster: &Cluster) -> (Client, snapdisk_runtime::Task<()>) {
     drop(connect_volume(cluster).await);
     let network = cluster.network.get_host_network("gateway");
     let config = GatewayConfig::new(VOLUME, vec!["server-0".into()], "gateway");
@@ -203,7 +203,6 @@ async fn attach_exclusive_gateway(cluster: &Cluster) -> (Client, snapdisk_runtim
     let connection = cluster.network.get_host_network("client").connect(VOLUME).await.unwrap();
     let client = Client::connect(&cluster.runtime, connection, &export_name).await.unwrap();
     commit_blocks(cluster, &client, 0..100).await;
-    assert!(cluster.read_manifest(VOLUME).await.attachment.unwrap().is_exclusive);
     (client, task)
 }
 
@@ -211,7 +210,7 @@ async fn attach_exclusive_gateway(cluster: &Cluster) -> (Client, snapdisk_runtim
 #[test]
 fn gateway_that_has_missed_its_owner_in_an_outage_tries_it_again() {
     run_seed(0, 17, 0, use_separate_domains, async |cluster| {
-        let (client, _task) = attach_exclusive_gateway(cluster).await;
+        let (client, _task) = attach_gateway_and_commit(cluster).await;
         set_store_unavailable(cluster, true);
         cluster.network.set_redirect("gateway", "server-0", Some("nowhere".into()));
         cluster.network.reset_connections("gateway", "server-0");
@@ -224,8 +223,8 @@ fn gateway_that_has_missed_its_owner_in_an_outage_tries_it_again() {
 
 #[test]
 fn gateway_reconnects_in_an_outage() {
-    run_in_both_clock_modes(3, use_separate_domains, async |cluster| {
-        let (client, _task) = attach_exclusive_gateway(cluster).await;
+    run_in_both_confirmation_modes(3, use_separate_domains, async |cluster| {
+        let (client, _task) = attach_gateway_and_commit(cluster).await;
 
         set_store_unavailable(cluster, true);
         for block_count in [110, 120, 130] {

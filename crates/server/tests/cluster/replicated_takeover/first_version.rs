@@ -18,6 +18,8 @@ async fn restore_first_version(cluster: &Cluster, log: LogId) {
         volumes: Vec::new(),
         replication: state.replication.map(|it| Replication::new(it.incarnation)),
         replica_set_copy: None,
+        peer_set: None,
+        fence_status: Default::default(),
         ..state
     };
     let key = keys::get_log_state_key(log);

@@ -21,7 +21,7 @@ use crate::workload::plain::ABANDON_TIMEOUT;
 pub(super) struct GatewayProcess<'a> {
     workload: &'a Workload,
     pub host: String,
-    process: Process,
+    pub process: Process,
     pub gateway: NbdGateway,
 }
 

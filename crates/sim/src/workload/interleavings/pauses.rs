@@ -21,7 +21,7 @@ impl Round<'_> {
     /// An owner is replaced while its clock is stopped, and then gets a read.
     pub(super) async fn read_after_clock_stop(&self) -> Option<()> {
         let Self { cluster, name, workload, .. } = self;
-        self.find_non_owner().filter(|_| !cluster.config.server.engine.is_clock_trusted)?;
+        self.find_non_owner()?;
         if cluster.has_replica_disks() {
             let durability = Some(DurabilityClass::Replicated);
             let request = UpdateVolumeRequest { durability, ..Default::default() };

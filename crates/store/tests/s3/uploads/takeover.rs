@@ -23,7 +23,6 @@ async fn wait_for_deletion_of_staged_uploads(mock: &Mutex<MockStore>) {
 
 async fn create_fenced_log(store: &Store) -> LogId {
     let config = LogConfig {
-        is_clock_trusted: false,
         lease_duration: Duration::from_secs(60),
         entry_interval: Duration::ZERO,
         max_entries_in_flight: 1,

@@ -183,25 +183,6 @@ impl State {
         }
     }
 
-    pub fn may_be_exclusive(&self) -> bool {
-        self.may_be_exclusive
-    }
-
-    pub fn get_earlier_lease_expiry(&self) -> Instant {
-        self.earlier_lease_expiry
-    }
-
-    /// Records the current sessions in `next`, which the caller must then store and adopt.
-    pub fn record_exclusivity(&mut self, next: &mut Manifest, now: Instant) {
-        let Some(attachment) = &mut next.attachment else { return };
-        let had_link = attachment.is_exclusive || self.is_gateway_connected();
-        attachment.is_exclusive = had_link && next.owner.is_some() && !self.has_plain_session();
-        self.may_be_exclusive |= attachment.is_exclusive;
-        if now >= self.earlier_lease_expiry {
-            attachment.earlier_lease_milliseconds = 0;
-        }
-    }
-
     /// The last write loss had at least its recorded age at `origin`.
     pub fn set_loss_age_origin(&mut self, origin: Instant) {
         self.manifest_stored_at = origin;
@@ -256,7 +237,7 @@ impl State {
                 added_age.map_or(now, |age| now.min(self.manifest_stored_at + age));
             self.manifest = manifest;
         }
-        self.may_be_exclusive = self.manifest.attachment.as_ref().is_some_and(|it| it.is_exclusive);
+        self.mark.is_changing = false;
         self.write_cache.may_be_disabled = self.manifest.is_write_cache_disabled;
         if !self.is_ended() {
             self.adopt_attachment(now);

@@ -8,6 +8,7 @@ mod batches;
 mod cell;
 mod checkpoint;
 mod connections;
+mod mark;
 #[cfg(test)]
 mod tests;
 mod users;
@@ -49,10 +50,7 @@ pub(super) struct State {
     manifest: Arc<Versioned<Manifest>>,
     /// A time at which the last write loss had at least the age that `manifest` records.
     manifest_stored_at: Instant,
-    /// The attachment of `manifest`, or that of a pending CAS, is exclusive.
-    may_be_exclusive: bool,
-    /// Until then, an earlier owner may serve the gateway.
-    earlier_lease_expiry: Instant,
+    mark: mark::MarkState,
     overlay: Overlay,
     is_replay_pending: bool,
     users: Users,
@@ -142,8 +140,7 @@ impl State {
             phase: Phase::Serving,
             is_stopping: false,
             manifest_stored_at: now,
-            may_be_exclusive: attachment.is_some_and(|attachment| attachment.is_exclusive),
-            earlier_lease_expiry: now + manifest.get_earlier_lease(),
+            mark: Default::default(),
             overlay,
             is_replay_pending: attachment.is_some_and(|attachment| attachment.is_replay_pending),
             users: Users::new(now),

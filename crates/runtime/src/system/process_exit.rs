@@ -1,0 +1,103 @@
+//! Proofs that another process has exited. A process that does not answer may only be paused.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::LazyLock;
+
+use parking_lot::Mutex;
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
+
+use super::disk::open_exclusive_file;
+
+/// Keeps the file within one page.
+const MAX_RECORDED_PROCESS_COUNT: usize = 512;
+
+static PROCESS_ID: LazyLock<u64> = LazyLock::new(rand::random);
+/// Names this boot of the kernel and this PID namespace.
+static PID_SCOPE: LazyLock<Option<String>> = LazyLock::new(|| {
+    let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    Some(format!("{}/{}", boot_id.trim(), fs::read_link("/proc/self/ns/pid").ok()?.display()))
+});
+/// The earlier holders of the locks that this process holds.
+static EXITED_PROCESS_IDS: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
+
+/// Locks the file at `path` until this process exits, and adds this process to those that it lists.
+/// Fails with [`io::ErrorKind::WouldBlock`] if another process holds the lock.
+pub fn record_process_start(path: &Path) -> io::Result<()> {
+    let file = open_exclusive_file(path)?;
+    let earlier_ids = append_process_id(&file, *PROCESS_ID)?;
+    // The next holder of the lock concludes that this process has exited.
+    std::mem::forget(file);
+    EXITED_PROCESS_IDS.lock().extend(earlier_ids);
+    Ok(())
+}
+
+/// Returns the identifiers that `file` had before.
+fn append_process_id(mut file: &File, process_id: u64) -> io::Result<Vec<u64>> {
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes)?;
+    let ids = bytes.as_chunks().0;
+    let retained_ids = &ids[ids.len().saturating_sub(MAX_RECORDED_PROCESS_COUNT - 1)..];
+    file.write_all_at(&[retained_ids.as_flattened(), &process_id.to_le_bytes()].concat(), 0)?;
+    file.sync_all()?;
+    Ok(ids.iter().copied().map(u64::from_le_bytes).collect())
+}
+
+pub(super) fn describe_process() -> String {
+    let pid_scope = PID_SCOPE.as_deref().unwrap_or_default();
+    format!("{} {} {pid_scope}", *PROCESS_ID, std::process::id())
+}
+
+pub(super) fn has_process_exited(description: &str, has_same_host: bool) -> bool {
+    let [process_id, pid, pid_scope] = Vec::from_iter(description.split(' '))[..] else {
+        return false;
+    };
+    let is_absent = |pid| test_kill_process(pid) == Err(Errno::SRCH);
+    process_id.parse().is_ok_and(|id| EXITED_PROCESS_IDS.lock().contains(&id))
+        || has_same_host
+            && PID_SCOPE.as_deref() == Some(pid_scope)
+            && pid
+                .parse()
+                .ok()
+                .filter(|&pid| pid > 0)
+                .and_then(Pid::from_raw)
+                .is_some_and(is_absent)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::{Command, Stdio};
+
+    use super::*;
+
+    #[test]
+    fn absent_pid_proves_an_exit_only_on_its_host_boot_and_namespace() {
+        let mut child = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
+        let description = format!("1 {} {}", child.id(), PID_SCOPE.as_ref().unwrap());
+        assert!(!has_process_exited(&description, true));
+        child.wait().unwrap();
+        assert!(has_process_exited(&description, true));
+        assert!(!has_process_exited(&description, false));
+        assert!(!has_process_exited(&format!("1 {} other-boot", child.id()), true));
+        assert!(!has_process_exited(&describe_process(), true));
+        assert!(!has_process_exited("", true));
+    }
+
+    #[test]
+    fn lock_proves_the_exit_of_its_earlier_holders() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("process-ids");
+        let earlier_holder = open_exclusive_file(&path).unwrap();
+        append_process_id(&earlier_holder, 7).unwrap();
+        assert_eq!(record_process_start(&path).unwrap_err().kind(), io::ErrorKind::WouldBlock);
+        assert!(!has_process_exited("7 1 other-boot", false));
+        earlier_holder.unlock().unwrap();
+        record_process_start(&path).unwrap();
+        assert!(has_process_exited("7 1 other-boot", false));
+        assert!(!has_process_exited("8 1 other-boot", false));
+    }
+}
