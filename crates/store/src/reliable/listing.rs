@@ -116,6 +116,7 @@ impl Store {
                 let Some(omitted_key) = Box::pin(self.find_omitted_key(request)).await? else {
                     return Ok(page);
                 };
+                self.0.runtime.mark_coverage("store_empty_page_repeated");
                 self.wait_after_omission(prefix, &omitted_key, &mut failing_since).await?;
             }
         };
