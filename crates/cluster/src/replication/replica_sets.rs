@@ -1,22 +1,24 @@
 //! Chooses the peers of this server's replica set, and takes the server out of all sets.
 
+mod avoidance;
 mod ranking;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use snapdisk_api::ServerState;
+use snapdisk_format::ReplicaId;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::replication::ReplicaMember;
-use snapdisk_format::{LogId, ReplicaId};
 use snapdisk_log::replication::{ReplicaCandidate, ReplicaProvider};
 use snapdisk_replica::ReplicaClient;
 use snapdisk_runtime::Instant;
 use snapdisk_volume::Engine;
 
+use self::avoidance::Avoidance;
 use self::ranking::{PEER_COUNT, PeerLoad, Rank, choose_peers, prefer_successors};
 use crate::membership::{Membership, iterate_ring};
 use crate::node::Node;
@@ -25,8 +27,6 @@ use crate::probes::GetStatus;
 
 /// The number of ring successors, and also of random members, that one choice queries.
 const SAMPLE_COUNT: usize = 8;
-/// An incarnation that has failed in a set is chosen last for this long.
-const AVOIDANCE_DURATION: Duration = Duration::from_secs(60);
 /// The mean time between two searches for better peers.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(750);
 /// A search that changes the set delays the next one by this long.
@@ -53,8 +53,7 @@ struct State {
     /// The peers that the log was last given.
     chosen_peers: Vec<Incarnation>,
     last_choice_time: Option<Instant>,
-    /// By incarnation, so that a restarted server gets its share of replicas at once.
-    failure_times: BTreeMap<LogId, Instant>,
+    avoidance: Avoidance,
 }
 
 impl ReplicaSets {
@@ -142,7 +141,7 @@ impl ReplicaSets {
         }
         let compares_loads =
             self.node.runtime.random_u64().is_multiple_of(SEARCHES_PER_LOAD_COMPARISON);
-        let loads = self.sample_loads().await;
+        let loads = self.sample_loads(&[]).await;
         let Some(peers) = self.select_peers(&loads) else { return false };
         // A current peer wins a tie, so each new one is better. One that has not responded has no rank.
         let is_better = loads.iter().filter(|load| load.is_current).count() == PEER_COUNT
@@ -157,6 +156,29 @@ impl ReplicaSets {
         is_better
     }
 
+    /// Returns whether healthy servers can replace `slow_peers`, which are then avoided.
+    async fn exclude_slow_peers(&self, slow_peers: Vec<Incarnation>) -> bool {
+        let runtime = &self.node.runtime;
+        if slow_peers.is_empty()
+            || !self.node.replicas.get_statistics().can_create
+            || !self.state.lock().avoidance.admit_search(runtime.now())
+        {
+            return false;
+        }
+        let loads = self.sample_loads(&slow_peers).await;
+        let has_replacement = self
+            .select_peers(&loads)
+            .is_some_and(|peers| peers.iter().all(|peer| peer.rank != Rank::Avoided));
+        if has_replacement {
+            let servers = Vec::from_iter(slow_peers.iter().map(|peer| &peer.name));
+            tracing::warn!(?servers, "replacing peers whose responses are repeatedly late");
+            runtime.record_event(&crate::events::SLOW_PEER_REPLACED);
+            let logs = slow_peers.iter().map(|peer| peer.log);
+            self.state.lock().avoidance.record_replacement(logs, runtime.now());
+        }
+        has_replacement
+    }
+
     async fn choose_members(&self, avoided_servers: Vec<String>) -> Option<Vec<ReplicaCandidate>> {
         if !self.node.replicas.get_statistics().can_create {
             return None;
@@ -168,7 +190,7 @@ impl ReplicaSets {
             failure_domain: self.node.get_failure_domain().to_owned(),
         };
         let peers =
-            self.select_peers(&self.sample_loads().await)?.map(|peer| peer.candidate.clone());
+            self.select_peers(&self.sample_loads(&[]).await)?.map(|peer| peer.candidate.clone());
         self.state.lock().chosen_peers = peers.iter().map(|peer| peer.server.clone()).collect();
         Some([owner].into_iter().chain(peers).collect())
     }
@@ -186,9 +208,10 @@ impl ReplicaSets {
     }
 
     fn record_failures(&self, server_names: &[String]) {
-        let State { chosen_peers, failure_times, .. } = &mut *self.state.lock();
-        let failed_peers = chosen_peers.iter().filter(|peer| server_names.contains(&peer.name));
-        failure_times.extend(failed_peers.map(|peer| (peer.log, self.node.runtime.now())));
+        let State { chosen_peers, avoidance, .. } = &mut *self.state.lock();
+        for peer in chosen_peers.iter().filter(|peer| server_names.contains(&peer.name)) {
+            avoidance.record_failure(peer.log, self.node.runtime.now());
+        }
     }
 
     fn select_peers<'a>(&self, loads: &'a [PeerLoad]) -> Option<[&'a PeerLoad; PEER_COUNT]> {
@@ -205,10 +228,14 @@ impl ReplicaSets {
     }
 
     /// Random members, which find free slots and small failure domains, are queried only if needed.
-    async fn sample_loads(&self) -> Vec<PeerLoad> {
+    /// So are slow servers, whose responses would delay the choice. `excluded_servers` never are.
+    async fn sample_loads(&self, excluded_servers: &[Incarnation]) -> Vec<PeerLoad> {
         let members = self.membership.get_members();
         let own_log = self.node.get_latest_engine().get_incarnation().log;
-        let mut successors: Vec<_> = iterate_ring(&members, own_log).collect();
+        let now = self.node.runtime.now();
+        let (mut slow_servers, mut successors): (Vec<_>, Vec<_>) = iterate_ring(&members, own_log)
+            .filter(|member| excluded_servers.iter().all(|excluded| excluded.log != member.log))
+            .partition(|member| self.state.lock().avoidance.is_slow(member.log, now));
         let mut others = successors.split_off(SAMPLE_COUNT.min(successors.len()));
         let mut known_peers = self.state.lock().best_peers.clone();
         known_peers.extend(self.node.list_replica_peers().into_iter().map(|peer| peer.server));
@@ -229,6 +256,10 @@ impl ReplicaSets {
             }
             loads.extend(self.query_loads(&sample).await);
         }
+        if choose_peers(self.node.get_failure_domain(), &loads).is_none() {
+            slow_servers.truncate(SAMPLE_COUNT);
+            loads.extend(self.query_loads(&slow_servers).await);
+        }
         loads
     }
 
@@ -237,8 +268,7 @@ impl ReplicaSets {
         let queries = servers.iter().map(|server| self.peers.query_peer(server, GetStatus));
         let statuses = join_all(queries).await;
         let (now, current_peers) = (self.node.runtime.now(), self.node.list_replica_peers());
-        let failure_times = &mut self.state.lock().failure_times;
-        failure_times.retain(|_, time| now - *time < AVOIDANCE_DURATION);
+        let avoidance = &self.state.lock().avoidance;
         let loads = servers.iter().zip(statuses).filter_map(|(&server, status)| {
             let status =
                 status.filter(|status| status.is_taking_volumes(server, &self.node.store))?;
@@ -247,7 +277,7 @@ impl ReplicaSets {
                 return None;
             }
             let is_current = current_peers.iter().any(|peer| peer.server.address == server.address);
-            let rank = if failure_times.contains_key(&server.log) {
+            let rank = if avoidance.is_avoided(server.log, now) {
                 Rank::Avoided
             } else {
                 Rank::from_replica_count(
@@ -278,6 +308,13 @@ impl ReplicaProvider for Provider {
         avoided_servers: Vec<String>,
     ) -> BoxFuture<'_, Option<Vec<ReplicaCandidate>>> {
         Box::pin(async move { self.sets.upgrade()?.choose_members(avoided_servers).await })
+    }
+
+    fn exclude_slow_peers(&self, slow_peers: Vec<Incarnation>) -> BoxFuture<'_, bool> {
+        Box::pin(async move {
+            let Some(sets) = self.sets.upgrade() else { return false };
+            sets.exclude_slow_peers(slow_peers).await
+        })
     }
 
     fn is_member_usable(&self, member: &ReplicaMember) -> bool {

@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_format::RecordNumber;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::replication::{ReplicaSet, create_record_builder, finish_record};
 use snapdisk_replica::{MAX_RECORD_BYTES, ReplicaStream};
 use snapdisk_runtime::{Instant, Runtime, Stage};
 
 use super::backlog::Backlog;
+use super::peer_lag::{PeerLag, PeerProgress};
 use crate::handle::Log;
 use crate::interface::LogBatch;
 use crate::ownership::RoundNumber;
@@ -35,6 +37,7 @@ pub(super) struct ActiveSet {
     send_times: VecDeque<(RecordNumber, Instant)>,
     /// The confirmation whose heartbeats are in flight.
     pending_round: Option<RoundNumber>,
+    peer_lag: PeerLag,
 }
 
 struct Member {
@@ -55,6 +58,7 @@ impl ActiveSet {
         let members = streams.into_iter().map(create_member).collect();
         Self {
             quorums: Quorums::new(description.members.len()),
+            peer_lag: PeerLag::new(description.members.len() - 1),
             description,
             members,
             streamed_end: None,
@@ -116,6 +120,27 @@ impl ActiveSet {
             .filter(|(member, _)| is_faulty(member))
             .map(|(_, description)| description.server.name.clone())
             .collect()
+    }
+
+    /// Returns whether a peer owes a response, and so needs a further sample.
+    pub fn sample_peer_lag(&mut self, elapsed: Duration) -> bool {
+        let peers = &self.members[1..];
+        let requested_expiry =
+            peers.iter().map(|peer| peer.confirming_expiry).min().unwrap_or_default();
+        let get_progress = |peer: &Member| PeerProgress {
+            acknowledged_end: peer.acknowledged_end,
+            grant_expiry: peer.stream.get_grant_expiry().min(requested_expiry),
+        };
+        self.peer_lag.record_sample(peers.iter().map(get_progress), elapsed);
+        peers.iter().any(|peer| {
+            peer.stream.get_queued_bytes() > 0 || peer.stream.get_grant_expiry() < requested_expiry
+        })
+    }
+
+    /// Returns the peers whose latency is an outlier.
+    pub fn list_slow_peers(&self) -> Vec<Incarnation> {
+        let indexes = self.peer_lag.list_outliers().into_iter();
+        indexes.map(|index| self.description.members[index + 1].server.clone()).collect()
     }
 
     /// Sends the records that the set lacks, as far as the window allows.

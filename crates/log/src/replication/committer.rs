@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{EntryNumber, RecordNumber};
 use snapdisk_replica::{ReplicaStream, StreamEvent, StreamObserver};
 use snapdisk_runtime::{Instant, Watch};
@@ -17,6 +18,7 @@ use super::active_set::ActiveSet;
 use super::backlog::Backlog;
 use super::evicted::EvictedRecord;
 use super::interface::ReplicationStatus;
+use super::peer_lag::SAMPLE_INTERVAL;
 use crate::handle::{Log, SourcedBatch};
 use crate::ownership::RoundNumber;
 use crate::progress::LogPositions;
@@ -52,6 +54,8 @@ pub(super) struct Committer {
     reload_due: Notify,
     /// Notified while the backlog exceeds [`MAX_RESIDENT_BYTES`].
     eviction_due: Notify,
+    /// Notified when the set has been sent a record or a heartbeat for a confirmation.
+    sample_due: Notify,
 }
 
 #[derive(Default)]
@@ -74,6 +78,7 @@ impl Committer {
             is_memory_needed: Watch::default(),
             reload_due: Notify::new(),
             eviction_due: Notify::new(),
+            sample_due: Notify::new(),
         }
     }
 
@@ -97,6 +102,23 @@ impl Committer {
         state.set.as_ref().map(|set| set.list_faulty_servers(cutoff)).unwrap_or_default()
     }
 
+    pub fn list_slow_peers(&self) -> Vec<Incarnation> {
+        self.state.lock().set.as_ref().map(ActiveSet::list_slow_peers).unwrap_or_default()
+    }
+
+    /// Samples the peers' responses. An idle log needs no timer.
+    pub async fn sample_peer_lag(self: Arc<Self>) {
+        let runtime = &self.log.runtime;
+        loop {
+            let start = runtime.now();
+            runtime.sleep(SAMPLE_INTERVAL).await;
+            let take_sample = |set: &mut ActiveSet| set.sample_peer_lag(runtime.now() - start);
+            if !self.state.lock().set.as_mut().is_some_and(take_sample) {
+                self.sample_due.notified().await;
+            }
+        }
+    }
+
     pub fn set_memory_needed(&self, is_needed: bool) {
         self.is_memory_needed.update(|current| *current = is_needed);
         self.entry_due.notify_one();
@@ -111,6 +133,7 @@ impl Committer {
             backlog.append_batches(&self.log);
             if let Some(set) = set {
                 set.send_records(&self.log, backlog);
+                self.sample_due.notify_one();
             }
             if backlog.count_resident_bytes() > MAX_RESIDENT_BYTES {
                 self.eviction_due.notify_one();
@@ -128,6 +151,7 @@ impl Committer {
             round = self.log.ownership.replica_rounds.wait_for_request(round).await;
             if let Some(set) = &mut self.state.lock().set {
                 set.advance_confirmation(&self.log);
+                self.sample_due.notify_one();
             }
         }
     }

@@ -19,6 +19,9 @@ pub trait ReplicaProvider: Send + Sync {
         avoided_servers: Vec<String>,
     ) -> BoxFuture<'_, Option<Vec<ReplicaCandidate>>>;
 
+    /// Returns whether other servers should replace `slow_peers` now. If so, the next choice omits them.
+    fn exclude_slow_peers(&self, slow_peers: Vec<Incarnation>) -> BoxFuture<'_, bool>;
+
     /// Returns `false` if `member` should be replaced, for example because its server drains.
     fn is_member_usable(&self, member: &ReplicaMember) -> bool;
 }

@@ -5,6 +5,7 @@ mod backlog;
 mod committer;
 mod evicted;
 mod interface;
+mod peer_lag;
 mod set_manager;
 
 use std::sync::Arc;
@@ -61,6 +62,7 @@ impl ReplicatedLog {
                     sink,
                 )),
                 log.runtime.spawn(committer.clone().start_peer_rounds()),
+                log.runtime.spawn(committer.clone().sample_peer_lag()),
                 log.runtime.spawn(committer.clone().evict_records()),
                 log.runtime.spawn(committer.clone().reload_records()),
                 log.runtime.spawn(committer.stream_batches()),

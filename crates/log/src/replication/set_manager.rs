@@ -156,6 +156,7 @@ impl SetManager {
             attempts.avoided_servers = self.committer.list_faulty_servers();
             if !attempts.avoided_servers.is_empty()
                 || !set.members.iter().all(|member| provider.is_member_usable(member))
+                || provider.exclude_slow_peers(self.committer.list_slow_peers()).await
             {
                 log.runtime.mark_coverage("replica_set_member_lost");
                 log.runtime.sleep_until(attempts.next_time).await;

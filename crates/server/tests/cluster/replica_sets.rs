@@ -2,6 +2,7 @@
 
 mod load;
 mod placement;
+mod slow_peers;
 
 use std::time::Duration;
 
