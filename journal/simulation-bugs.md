@@ -152,4 +152,4 @@ The round now repeats its first write until no disk is full during it. Its asser
 ## Open: two of the seeds 920000..940000 at `55d3a9f`
 
 Seed 934191 reports a snapshot without an acknowledged, unflushed write. The trace has that write at 19.17 s, its owner's power loss at 19.29 s, and the request at 23.43 s, so the loss
-precedes the request. The owner's host was still starting, which is probably why the model did not see its failure. The check is unchanged. Seed 924755 exceeds its latency limit, and was not diagnosed.
+precedes the request. The owner's host was still starting, which is probably why the model did not see its failure. The check is unchanged. Seed 924755 exceeds its latency limit, [because of a circular wait](two-failing-seeds.md).

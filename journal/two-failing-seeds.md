@@ -11,7 +11,7 @@ and was still starting, so there was no server to ask, and the owner counted as 
 `Node::has_restarted_since` now includes a process that is starting. With that change applied to `55d3a9f`, the seed passes.
 `owner_counts_as_restarted_while_its_next_server_starts` tests it. An owner that has crashed and not restarted still gets no exemption.
 
-## 924755: two waits for write order add up (open)
+## 924755: two waits for write order add up
 
 A write took 3.38 s without a fault, against a limit of 2.5 s. The first guess was starvation in the write buffer of 16 KiB. That was wrong: in that period, no wait for the buffer exceeded 0.2 s.
 
@@ -25,7 +25,8 @@ A write took 3.38 s without a fault, against a limit of 2.5 s. The first guess w
 The times are those of the counters `write_waited_for_older_requests` and `acknowledgement_delayed_by_backlog`. Both waits are
 [intended](abandoned-writes.md), and the simulator's limit includes neither.
 
-The second wait normally ends once the backlog has been read. Here it probably ran out because the connection reads nothing after the deletion
-until its replies are sent, while those replies wait for it to read. That was not verified.
-If so, the delay should end with the volume's deletion, though not with a move, after which the backlog is still applied.
-The simulator's limit was not raised, since that would hide such a circular wait.
+The second wait normally ends once the backlog has been read. Here it was circular: after the deletion, a connection reads nothing
+until its replies are sent, while those replies wait for it to read. `deletion_ends_the_wait_of_an_acknowledgement_for_a_backlog` shows
+that directly. The wait now ends with the deletion, since no backlog can be applied after it. The simulator's limit is unchanged.
+
+A move has the same circular wait, of at most 2 s. It stays, since the next owner still applies the backlog.

@@ -10,11 +10,11 @@ use snapdisk_block::{Operation, WriteKind};
 use snapdisk_clock::ClockMonitor;
 use snapdisk_cluster::{Cluster, ConnectionId, Peers};
 use snapdisk_format::WriteSequence;
-use snapdisk_format::manifest::{Durability, Incarnation, Manifest};
+use snapdisk_format::manifest::{Durability, Incarnation, Manifest, VolumeState};
 use snapdisk_nbd::{Command, Request};
 use snapdisk_runtime::{Instant, Runtime, Task};
 use snapdisk_volume::BufferPermit;
-use snapdisk_volume::volume::{OrderCheck, Reply, Volume, VolumeError, Write, WriteData};
+use snapdisk_volume::volume::{OrderCheck, Reply, Session, Volume, VolumeError, Write, WriteData};
 use snapdisk_write_order::{
     ConnectionStatus, WriteEvidence, WriteHistory, WriteOrder, WriteRefusal,
 };
@@ -174,11 +174,10 @@ impl AcknowledgementBarrier {
         let (interval, timeout) = (config.get_tick_interval(), config.stall_limit);
         loop {
             export.confirm_reply(Reply::Heartbeat, ()).await?;
-            if !self.order.waits.lock().should_delay_acknowledgement(
-                runtime.now(),
-                interval,
-                timeout,
-            ) {
+            let now = runtime.now();
+            let has_backlog =
+                self.order.waits.lock().should_delay_acknowledgement(now, interval, timeout);
+            if !has_backlog || is_volume_deleted(export) {
                 return Ok(());
             }
             runtime.mark_coverage("acknowledgement_delayed_by_backlog");
@@ -551,6 +550,12 @@ impl Drop for WriteGuard {
             self.order.waits.lock().remove_writer(self.connection, state);
         }
     }
+}
+
+/// No backlog is applied to a deleted volume, and none is read before its connection's replies.
+fn is_volume_deleted(export: &Export) -> bool {
+    let volume = export.get_session().map(Session::get_volume);
+    volume.is_some_and(|volume| volume.get_manifest().state != VolumeState::Ready)
 }
 
 fn get_range(request: &Request) -> Range<u64> {

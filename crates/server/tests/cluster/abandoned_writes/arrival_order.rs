@@ -190,6 +190,28 @@ fn write_behind_a_short_backlog_precedes_a_later_write() {
 }
 
 #[test]
+fn deletion_ends_the_wait_of_an_acknowledgement_for_a_backlog() {
+    run_configured_cluster(1, minimize_write_buffer, async |cluster| {
+        let backlogged = cluster.connect_new_volumes(0, 1).await.remove(0);
+        let healthy = cluster.connect(0, "v0").await;
+        for index in 1..1000 {
+            drop(backlogged.write(index * u64::from(BLOCK_BYTES), create_block(1)));
+        }
+        cluster.sleep(1.0).await;
+        let write = healthy.write(0, create_block(2));
+        let count_delays = || cluster.get_event_count("acknowledgement_delayed_by_backlog");
+        cluster.wait_until(async || count_delays() > 0).await;
+        cluster.sleep(1.0).await;
+        cluster.delete_volume("v0", true).await.unwrap();
+        let deleted_at = cluster.runtime.now();
+        drop(write.await);
+        drop(backlogged.flush().await);
+        let delay = cluster.runtime.now() - deleted_at;
+        assert!(delay < Duration::from_millis(500), "a reply waited {delay:?} after the deletion");
+    });
+}
+
+#[test]
 fn write_does_not_wait_for_a_connection_that_does_not_follow_a_move() {
     run_cluster(3, async |cluster| {
         let [_forwarded, direct] = connect_twice(cluster).await;
