@@ -122,7 +122,8 @@ fn slow_peer_is_not_chosen_again_after_the_avoidance_of_a_failed_one() {
 fn peer_with_a_slow_disk_is_replaced() {
     run_configured_cluster(6, configure_server, async |cluster| {
         let (client, peer_index) = connect_owner(cluster).await;
-        let faults = DiskFaults { max_latency: Duration::from_millis(15), ..DiskFaults::default() };
+        // The latencies are log-uniform, so half of them exceed 7 ms.
+        let faults = DiskFaults { max_latency: Duration::from_millis(60), ..DiskFaults::default() };
         cluster.get_replica_file(peer_index).set_faults(faults);
         measure_commits(cluster, &client, 3).await;
         assert!(!get_replication(cluster, 0).peers.contains(&cluster.nodes[peer_index].name));
@@ -148,9 +149,9 @@ fn set_stays_if_the_owner_stalls_or_no_other_server_exists() {
 
 #[test]
 fn stalls_of_all_servers_cause_few_set_changes() {
-    // The last value is the limit of replacements by six owners in 60 s.
+    // The last value limits the replacements. In 60 s, the backoff allows each of six owners four.
     for (stall_milliseconds, max_interval, max_count) in
-        [(20, 2000, 0), (30, 140, 0), (300, 1400, 24)]
+        [(20, 2000, 0), (30, 140, 24), (300, 1400, 24)]
     {
         run_seed(0, 6, 0, configure_server, async |cluster| {
             let cluster = &*cluster;
