@@ -41,6 +41,11 @@ volume unless that loss is provably older than the request. The request's age is
 The earlier code ignored losses over 90 s old, because an idle volume's age stops at its release, so a long run would name it for ever. Now the first snapshot with the same identifier dates
 such a loss. That uses wall clocks, with a margin of 60 s, and only for a loss that is over 90 s old by monotonic clocks or has been superseded.
 
+A server of format version 3 stores no identifier in a snapshot, and drops the existing ones. Such a snapshot first counted only for the attempt that took it, so a retry missed
+the loss, even one that followed the activation of version 4. Now the last loss is assumed to precede it, and the snapshot's own time dates that loss. The cost is a
+false report if such a snapshot and a later failover are both less than about 2 minutes older than the request. The test is
+`retried_run_of_the_schedules_reports_a_snapshot_without_a_loss_identifier`.
+
 Comparing only the identifiers of consecutive snapshots needs no clock, but was rejected. It fails a run for a failover that is hours old, and misses a retry whose first attempt took the snapshot.
 
 ## One precondition

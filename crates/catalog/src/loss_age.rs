@@ -90,25 +90,24 @@ pub fn has_recent_write_loss(manifest: &Manifest) -> bool {
         && !manifest.last_write_loss.is_older_than(MAX_REQUEST_DELAY * 3 / 2)
 }
 
-/// Returns the volume's last loss if any loss precedes its newest scheduled snapshot. The age in the
-/// result is a lower bound for all losses before that snapshot. If the snapshot stores no loss
-/// identifier, it counts only with `is_snapshot_new`.
-pub fn find_scheduled_snapshot_loss(
-    manifest: &Manifest,
-    is_snapshot_new: bool,
-    unix_time: Duration,
-) -> Option<WriteLoss> {
+/// Returns the volume's last loss if a loss can precede its newest scheduled snapshot. The age in the
+/// result is a lower bound for all losses before that snapshot.
+pub fn find_scheduled_snapshot_loss(manifest: &Manifest, unix_time: Duration) -> Option<WriteLoss> {
     let mut loss = manifest.last_write_loss;
     let newest =
         manifest.iterate_visible_snapshots().rfind(|it| it.kind == SnapshotKind::Scheduled)?;
-    let id = newest.last_loss.or(is_snapshot_new.then(|| loss.get_id()));
-    let id = id.filter(|&id| id != WriteLossId::None)?;
-    // No owner measures the age of a superseded loss, or that of an idle volume's old loss. The first
-    // snapshot after such a loss dates it.
-    if (id != loss.get_id() || !has_recent_write_loss(manifest))
-        && let Some(first) = manifest.snapshots.iter().find(|it| it.last_loss == Some(id))
-    {
-        let age = unix_time.saturating_sub(Duration::from_secs(first.created_at_unix_seconds));
+    let dating_snapshot = match newest.last_loss {
+        Some(WriteLossId::None) => return None,
+        None if loss.get_id() == WriteLossId::None => return None,
+        // Format version 3 stores no identifier, so the last loss may precede the snapshot.
+        None => Some(newest),
+        Some(id) if id == loss.get_id() && has_recent_write_loss(manifest) => None,
+        // No owner measures the age of a superseded loss, or that of an idle volume's old loss. The
+        // first snapshot after such a loss dates it.
+        id => manifest.snapshots.iter().find(|it| it.last_loss == id),
+    };
+    if let Some(snapshot) = dating_snapshot {
+        let age = unix_time.saturating_sub(Duration::from_secs(snapshot.created_at_unix_seconds));
         loss.add_age(age.saturating_sub(MAX_WALL_CLOCK_SKEW).saturating_sub(loss.get_min_age()));
     }
     Some(loss)

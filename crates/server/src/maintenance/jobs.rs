@@ -409,7 +409,7 @@ impl JobRunner {
             manifest = read_manifest(store, target.volume).await?;
         }
         let unix_time = self.node.runtime.get_unix_time();
-        let loss = find_scheduled_snapshot_loss(&manifest, is_created, unix_time);
+        let loss = find_scheduled_snapshot_loss(&manifest, unix_time);
         report.snapshot_losses.extend(loss.map(|loss| (format_target_name(target), loss)));
         Ok(())
     }

@@ -8,7 +8,10 @@ use snapdisk_api::{
     SetScheduleRequest, SnapshotSchedule,
 };
 use snapdisk_attach::{GatewayConfig, NbdGateway};
+use snapdisk_catalog::find_volume;
 use snapdisk_emulator::FaultConfig;
+use snapdisk_format::keys::get_manifest_key;
+use snapdisk_records::swap_record;
 use snapdisk_server::{Server, ServerConfig};
 
 use crate::harness::*;
@@ -344,6 +347,30 @@ fn retried_run_of_the_schedules_reports_the_snapshot_of_its_first_attempt() {
         cluster.sleep(200.0).await;
         assert_eq!(run_schedules_with_age(cluster, 210).await, (0, 1));
         assert_eq!(run_schedules_with_age(cluster, 60).await, (0, 0));
+    });
+}
+
+/// A server of format version 3 stores no loss identifier in a snapshot, and drops existing ones.
+#[test]
+fn retried_run_of_the_schedules_reports_a_snapshot_without_a_loss_identifier() {
+    run_configured_cluster(2, disable_background_schedules, async |cluster| {
+        let client = cluster.connect(0, &write_without_flush(cluster).await).await;
+        set_snapshot_interval(cluster, 1).await;
+        cluster.sleep(2.0).await;
+        client.write(0, create_block(2)).await.unwrap();
+        cluster.kill_node(0);
+        assert_eq!(run_schedules_with_age(cluster, 0).await, (1, 1));
+        // No further snapshot becomes due.
+        set_snapshot_interval(cluster, 0).await;
+        cluster.wait_until(async || cluster.get_owner_name("v0").await.is_none()).await;
+        let mut manifest = find_volume(&cluster.store, "v0").await.unwrap();
+        manifest.value.snapshots.iter_mut().for_each(|snapshot| snapshot.last_loss = None);
+        let key = get_manifest_key(manifest.id);
+        swap_record(&cluster.store, &key, Some(&manifest.etag), manifest.value).await.unwrap();
+        assert_eq!(run_schedules_with_age(cluster, 210).await, (0, 1));
+        // The snapshot is older than this request, whose age exceeds the recorded one of the loss.
+        cluster.sleep(500.0).await;
+        assert_eq!(run_schedules_with_age(cluster, 400).await, (0, 0));
     });
 }
 
