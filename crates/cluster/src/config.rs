@@ -50,7 +50,8 @@ pub struct ClusterConfig {
     pub shutdown_timeout: Duration,
     /// A volume that has had no connection and no attachment for this long is released.
     pub idle_release_timeout: Duration,
-    /// A server moves at most one volume per interval to a less loaded one. `None` turns that off.
+    /// The mean time between two comparisons of this server's load with others'. `None` turns
+    /// rebalancing and the measurement of the load off.
     pub rebalance_interval: Option<Duration>,
     /// A fenced server of an older release that neither answers nor refuses connections delays the
     /// activation of a newer format version for this long.

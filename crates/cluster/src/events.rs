@@ -8,6 +8,7 @@ snapdisk_runtime::declare_events! {
     pub(crate) SERVER_EXIT_DETECTED = "server_exit_detected";
     pub(crate) SERVER_REJOINED = "server_rejoined";
     pub(crate) SLOW_PEER_REPLACED = "slow_peer_replaced";
+    pub(crate) SERVER_SLOW = "server_slow";
     pub(crate) STORE_PATH_BROKEN = "store_path_broken";
     pub(crate) VOLUME_MOVED = "volume_moved";
     pub(crate) VOLUME_RECOVERED = "volume_recovered";

@@ -2,12 +2,14 @@
 
 mod replication;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use snapdisk_api::{ApiError, ErrorCode};
+use snapdisk_api::{ApiError, ErrorCode, IoCounts};
 use snapdisk_blockmap::object_cache::ObjectCache;
 use snapdisk_clock::ClockMonitor;
+use snapdisk_format::VolumeId;
 use snapdisk_format::cluster::Settings;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_protocol::Authenticator;
@@ -19,6 +21,7 @@ use snapdisk_volume::{Engine, EngineConfig};
 pub(crate) use self::replication::has_replica_disk;
 use crate::config::{ClusterConfig, NodeConfig};
 use crate::connections::LocalConnections;
+use crate::load::LoadMeter;
 
 /// A server only moves forward through these phases.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,6 +66,7 @@ pub struct Node {
     pub network: Arc<dyn Network>,
     pub authenticator: Option<Arc<dyn Authenticator>>,
     pub(crate) connections: Arc<dyn LocalConnections>,
+    pub load_meter: LoadMeter,
     pub started_at: Instant,
     phase: Watch<Phase>,
     /// It drains while only other servers reach one of the shards.
@@ -93,6 +97,7 @@ impl Node {
             ..
         } = environment;
         Arc::new(Self {
+            load_meter: LoadMeter::new(&runtime, &store),
             started_at: runtime.now(),
             name: config.name,
             nbd_address: config.nbd_address,
@@ -113,6 +118,22 @@ impl Node {
             engine: Watch::new(engine),
             rejoined_at: Watch::default(),
         })
+    }
+
+    /// Measures this server's load until it is cancelled. It must run on the request threads.
+    /// `get_counts` returns the counters of the volumes that have a connection.
+    pub async fn measure_load(
+        self: Arc<Self>,
+        get_counts: impl Fn() -> BTreeMap<VolumeId, IoCounts>,
+    ) {
+        let list_owned_counts = || {
+            let (counts, volumes) = (get_counts(), self.get_latest_engine().list_volumes());
+            let ids = volumes.iter().map(|volume| volume.get_id());
+            ids.map(|id| (id, counts.get(&id).copied().unwrap_or_default())).collect()
+        };
+        if self.config.rebalance_interval.is_some() {
+            self.load_meter.measure_load(list_owned_counts).await;
+        }
     }
 
     /// Reports whether the server holds its lease and accepts connections.

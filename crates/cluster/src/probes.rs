@@ -11,6 +11,7 @@ use snapdisk_store::Store;
 use snapdisk_volume::volume::Volume;
 
 use crate::error::OwnerError;
+use crate::load::ServerLoad;
 use crate::node::Node;
 use crate::request::{ServerRequest, VolumeRequest};
 
@@ -74,6 +75,9 @@ pub struct MemberStatus {
     format_version: u16,
     /// The time since the start of the process.
     pub(crate) uptime: Duration,
+    /// A server of format version 3 reports none.
+    #[serde(default)]
+    pub(crate) load: Option<ServerLoad>,
     pub summary: ServerStatus,
 }
 
@@ -118,6 +122,7 @@ impl ServerRequest for GetStatus {
                 .has_responded_within(node.engine_config.lease_duration * 2 / 3),
             format_version: FORMAT_VERSION,
             uptime: node.runtime.now() - node.started_at,
+            load: node.load_meter.get_server_load(),
             summary,
         })
     }

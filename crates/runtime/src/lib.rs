@@ -37,6 +37,6 @@ pub use network::{
 };
 pub use pooled_reader::PooledReader;
 pub use rate_limit::{RateLimiter, TokenBucket};
-pub use runtime::{Instant, Platform, Runtime, Task, TimeoutError};
+pub use runtime::{CpuUsage, Instant, Platform, Runtime, Task, TimeoutError};
 pub use stage_timing::{Stage, StageTimings};
 pub use watch::Watch;

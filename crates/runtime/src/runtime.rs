@@ -28,6 +28,14 @@ impl Sub for Instant {
     }
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct CpuUsage {
+    /// The time for which all threads of the process have run.
+    pub process_time: Duration,
+    /// The threads on which the caller's task can run, which is one for each usable CPU.
+    pub cpu_count: usize,
+}
+
 /// The services of one process, implemented by the operating system or by the simulator.
 pub trait Platform: Send + Sync + 'static {
     fn now(&self) -> Instant;
@@ -44,6 +52,9 @@ pub trait Platform: Send + Sync + 'static {
     }
     fn get_thread_cpu_time(&self) -> Option<Duration> {
         None
+    }
+    fn get_cpu_usage(&self) -> CpuUsage {
+        CpuUsage { process_time: Duration::ZERO, cpu_count: 1 }
     }
     /// A platform with one thread treats it as [`Platform::spawn`].
     fn spawn_auxiliary(&self, future: BoxFuture<'static, ()>) {
@@ -103,6 +114,10 @@ impl Runtime {
     /// both advertise one host, which tells apart the clones of a booted virtual machine.
     pub fn has_process_exited(&self, description: &str, has_same_host: bool) -> bool {
         self.0.has_process_exited(description, has_same_host)
+    }
+
+    pub fn get_cpu_usage(&self) -> CpuUsage {
+        self.0.get_cpu_usage()
     }
 
     /// Sleeps for about `duration`. A safety argument must read [`Runtime::now`] afterwards.

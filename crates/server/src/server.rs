@@ -246,6 +246,11 @@ impl Server {
         let acceptor = ConnectionAcceptor::new(self.connections.clone(), self.lister.clone());
         let mut tasks = vec![runtime.spawn(acceptor.accept_connections(listener))];
         tasks.extend(self.cluster.spawn_tasks());
+        let exports = self.connections.exports.clone();
+        let get_counts = move || {
+            exports.meters.list_meters().iter().map(|it| (it.volume, it.get_counts())).collect()
+        };
+        tasks.push(runtime.spawn(self.cluster.node.clone().measure_load(get_counts)));
         tasks.push(runtime.spawn_background(self.maintenance.clone().run_background_tasks()));
         // This reference keeps the server running after the caller has dropped its handles.
         tasks.push(runtime.spawn(async move { server.cluster.node.wait_until_stopped().await }));

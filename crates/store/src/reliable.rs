@@ -9,6 +9,7 @@
 
 mod damage;
 mod listing;
+mod log_latency;
 mod path_probe;
 mod retry_limit;
 
@@ -112,6 +113,7 @@ struct Shared {
     health: Health,
     date_observer: Option<Arc<dyn DateObserver>>,
     entry_latency: Mutex<EntryLatency>,
+    log_latency: Mutex<log_latency::LogLatency>,
     format_version: AtomicU16,
     generation: Mutex<Generation>,
     damage_evidence: EvidenceCache,
@@ -176,6 +178,7 @@ impl Store {
             shards,
             fast_retry_permits: Semaphore::new(MAX_FAST_RETRY_COUNT),
             entry_latency: Mutex::default(),
+            log_latency: Mutex::default(),
             health: Health::new(shard_count),
             date_observer,
             format_version,
@@ -521,6 +524,7 @@ impl Store {
                 (operation.get_name(), now - *first_sent_at.get_or_insert(start));
             let Some(error) = failure else {
                 self.report_date(key, shard_index, start);
+                self.0.log_latency.lock().record_request(class, now, duration);
                 if class == RequestClass::LogEntryWrite && request.fixed_hedge_delay.is_none() {
                     self.0.entry_latency.lock().record_latency(now, duration);
                 }

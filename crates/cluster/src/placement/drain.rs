@@ -240,9 +240,7 @@ impl Drainer {
                 planned_counts[shard] <= MAX_CONCURRENT_MOVES
             });
             for (shard, volume) in batch.take(MAX_CONCURRENT_MOVES) {
-                if let Some(target) =
-                    targets.assign_volume(volume.get_manifest().settings.durability)
-                {
+                if let Some(target) = targets.assign_volume(&self.node, volume) {
                     pending_counts[shard] += 1;
                     let transfer = async move {
                         (shard, self.mover.transfer_volume(volume, &target, None).await)

@@ -6,13 +6,17 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use snapdisk_format::LogId;
+use snapdisk_format::keys::get_log_state_key;
 use snapdisk_format::manifest::{Durability, Incarnation};
+use snapdisk_volume::volume::Volume;
 
+use crate::load::{VolumeLoad, VolumeMeasurement};
 use crate::membership::Membership;
 use crate::node::{Node, Phase, has_replica_disk};
 use crate::peers::Peers;
-use crate::placement::scoring::{Target, score_target};
-use crate::probes::GetStatus;
+use crate::placement::lateness::compute_target_limit;
+use crate::placement::scoring::{Affinity, Target, score_target};
+use crate::probes::{GetStatus, MemberStatus};
 
 /// Servers that take volumes.
 pub(crate) struct Targets {
@@ -32,14 +36,20 @@ impl Targets {
     }
 
     /// Returns the first target with the lowest score.
-    pub fn select_best_target(&mut self, class: Durability) -> Option<&mut Target> {
-        self.loads.iter_mut().min_by_key(|target| score_target(target, class))
+    pub fn select_best_target(
+        &mut self,
+        class: Durability,
+        load: &VolumeLoad,
+    ) -> Option<&mut Target> {
+        self.loads.iter_mut().min_by_key(|target| score_target(target, class, load))
     }
 
-    /// Returns the server with the lowest score, and counts one more volume for it.
-    pub fn assign_volume(&mut self, class: Durability) -> Option<Incarnation> {
-        let target = self.select_best_target(class)?;
-        target.volume_count += 1;
+    /// Returns the best server for a `volume` of `node`, and adds the volume to that server's load.
+    pub fn assign_volume(&mut self, node: &Node, volume: &Volume) -> Option<Incarnation> {
+        let VolumeMeasurement { load, cost, .. } =
+            node.load_meter.get_volume_measurement(volume.get_id());
+        let target = self.select_best_target(volume.get_manifest().settings.durability, &load)?;
+        target.add_volume(cost);
         Some(target.server.clone())
     }
 }
@@ -60,15 +70,16 @@ impl LoadSampler {
         Arc::new(Self { node: node.clone(), membership: membership.clone(), peers: peers.clone() })
     }
 
-    /// Asks this server and up to `sample_count` others for their load, except `excluded_log`. If none
-    /// supports `class`, a small sample is followed by a large one.
+    /// Asks this server, the members in `included` and up to `sample_count` others for their load,
+    /// except `excluded_log`. If none supports `class`, a small sample is followed by a large one.
     pub(crate) async fn sample_targets(
         &self,
         class: Durability,
         sample_count: usize,
         excluded_log: Option<LogId>,
+        included: &[Incarnation],
     ) -> Targets {
-        let targets = self.query_random_targets(sample_count, excluded_log).await;
+        let targets = self.query_random_targets(sample_count, excluded_log, included).await;
         let has_unsampled_members = sample_count + 1 < self.membership.get_members().len();
         // Without a target, a draining server would have to keep or acquire the volume.
         if targets.loads.is_empty()
@@ -76,7 +87,7 @@ impl LoadSampler {
             && self.node.is_draining()
             && self.node.get_phase() < Phase::Stopping
         {
-            return self.query_random_targets(usize::MAX, excluded_log).await;
+            return self.query_random_targets(usize::MAX, excluded_log, included).await;
         }
         let max_count =
             Targets::BATCH_SAMPLE_COUNT.min(self.membership.get_members().len().saturating_sub(1));
@@ -84,29 +95,56 @@ impl LoadSampler {
         {
             return targets;
         }
-        self.query_random_targets(max_count, excluded_log).await
+        self.query_random_targets(max_count, excluded_log, included).await
     }
 
     async fn query_random_targets(
         &self,
         sample_count: usize,
         excluded_log: Option<LogId>,
+        included: &[Incarnation],
     ) -> Targets {
-        let members = self.membership.get_members();
         let own_member = self.node.get_latest_engine().get_incarnation().clone();
-        let mut others: Vec<&Incarnation> = members
-            .iter()
-            .filter(|member| member.address != own_member.address)
-            .filter(|member| Some(member.log) != excluded_log)
-            .collect();
+        let is_eligible = |member: &Incarnation| Some(member.log) != excluded_log;
+        let is_unselected =
+            |member: &Incarnation| is_eligible(member) && !included.contains(member);
+        let others = self.select_random_members(sample_count, is_unselected);
         // This server comes first, so it wins a tie.
-        let mut sample =
-            Vec::from_iter((Some(own_member.log) != excluded_log).then_some(&own_member));
-        for _ in 0..sample_count.min(others.len()) {
+        let sample = [&own_member].into_iter().chain(included).chain(&others);
+        self.query_targets(sample.filter(|member| is_eligible(member)).collect()).await
+    }
+
+    /// Returns up to `count` other members that `predicate` accepts.
+    fn select_random_members(
+        &self,
+        count: usize,
+        predicate: impl Fn(&Incarnation) -> bool,
+    ) -> Vec<Incarnation> {
+        let members = self.membership.get_members();
+        let others = members.iter().filter(|member| member.address != self.node.nbd_address);
+        let mut others = Vec::from_iter(others.filter(|member| predicate(member)));
+        let count = count.min(others.len());
+        let select_member = |_| {
             let index = self.node.runtime.random_u64() % others.len() as u64;
-            sample.push(others.swap_remove(index as usize));
-        }
-        self.query_targets(sample).await
+            others.swap_remove(index as usize).clone()
+        };
+        (0..count).map(select_member).collect()
+    }
+
+    /// Returns up to `count` other members for which one of `volumes` has an affinity. A random
+    /// sample of a large cluster would rarely contain them.
+    pub(crate) fn select_preferred_members<'a>(
+        &self,
+        volumes: impl IntoIterator<Item = &'a VolumeLoad> + Clone,
+        count: usize,
+    ) -> Vec<Incarnation> {
+        self.select_random_members(count, |member| {
+            volumes.clone().into_iter().any(|it| Affinity::compute(it, member) != Affinity::None)
+        })
+    }
+
+    pub(crate) fn get_member_count(&self) -> usize {
+        self.membership.get_members().len()
     }
 
     /// Returns the servers in the order of their answers, this one first.
@@ -132,12 +170,7 @@ impl LoadSampler {
             if let Some(status) =
                 status.filter(|status| status.is_taking_volumes(member, &self.node.store))
             {
-                let replication = status.summary.replication.unwrap_or_default();
-                loads.push(Target {
-                    server: member.clone(),
-                    volume_count: status.summary.volume_count,
-                    has_replica_disk: has_replica_disk(&replication),
-                });
+                loads.push(self.create_target(member, status));
                 if is_peer(member) {
                     // There is a target now, so a dead member is not worth its whole timeout.
                     deadline
@@ -145,7 +178,30 @@ impl LoadSampler {
                 }
             }
         }
+        self.mark_slow_targets(&mut loads);
         Targets { loads, is_isolated: answer_count * 3 < peer_count, has_member_without_lease }
+    }
+
+    fn create_target(&self, member: &Incarnation, status: MemberStatus) -> Target {
+        Target {
+            server: member.clone(),
+            volume_count: status.summary.volume_count,
+            has_replica_disk: has_replica_disk(&status.summary.replication.unwrap_or_default()),
+            log_shard_index: self.node.store.get_shard_index(&get_log_state_key(member.log)),
+            load: status.load,
+            is_slow: false,
+        }
+    }
+
+    /// This server's own lateness counts towards the median, even if it is no target.
+    fn mark_slow_targets(&self, targets: &mut [Target]) {
+        let peers = targets.iter().filter(|target| !self.node.is_self(&target.server));
+        let loads =
+            peers.filter_map(|peer| peer.load).chain(self.node.load_meter.get_server_load());
+        let Some(limit) = compute_target_limit(loads) else { return };
+        for target in targets {
+            target.is_slow = target.load.is_some_and(|load| load.usual_lateness.exceeds(limit));
+        }
     }
 
     /// Samples the servers that this one can move volumes to.
@@ -158,6 +214,7 @@ impl LoadSampler {
             class,
             sample_count,
             Some(self.node.get_latest_engine().get_incarnation().log),
+            &[],
         )
         .await
     }

@@ -2,8 +2,10 @@
 
 pub(crate) mod balancing;
 pub(crate) mod drain;
+mod lateness;
 pub(crate) mod load_sampling;
 pub(crate) mod moves;
+mod planning;
 pub(crate) mod recovery;
 mod scoring;
 pub(crate) mod store_path;
@@ -24,6 +26,7 @@ use snapdisk_volume::volume::Volume;
 use crate::connections::HistorySummary;
 use crate::error::OwnerError;
 use crate::failure_detection::{ClosedLog, FailureDetector};
+use crate::load::VolumeLoad;
 use crate::membership::Membership;
 use crate::node::{Node, Phase};
 use crate::peer_sets::Fencer;
@@ -62,13 +65,18 @@ pub struct AcquireVolume {
     closed_log: Option<(LogId, LogState)>,
     /// The writes of the previous owner's connections, in a planned move.
     pub history: Option<HistorySummary>,
+    /// The recipient's initial measurements of the volume.
+    #[serde(default)]
+    load: VolumeLoad,
 }
 
 impl AcquireVolume {
     pub fn new(manifest: &Versioned<Manifest>) -> Self {
         let is_small = manifest.snapshots.len() <= MAX_SENT_SNAPSHOT_COUNT;
         let sent_manifest = is_small.then(|| (manifest.value.clone(), manifest.etag.0.clone()));
-        Self { id: manifest.id, manifest: sent_manifest, closed_log: None, history: None }
+        let previous_owner = manifest.owner.as_ref().map(|owner| owner.name.clone());
+        let load = VolumeLoad { previous_owner, ..VolumeLoad::default() };
+        Self { id: manifest.id, manifest: sent_manifest, closed_log: None, history: None, load }
     }
 
     pub(crate) fn with_closed_log(self, log: Option<&ClosedLog>) -> Self {
@@ -97,6 +105,9 @@ impl ServerRequest for AcquireVolume {
         {
             placer.fencer.start_fence(log, &state);
             engine.prefetch_closed_log(log, state);
+        }
+        if engine.get_volume(self.id).is_none() {
+            placer.node.load_meter.set_volume_load(self.id, Some(self.load));
         }
         let manifest = self.manifest.map(|(value, etag)| Versioned { value, etag: ETag(etag) });
         Ok(match placer.acquire_locally(self.id, manifest).await? {
@@ -153,12 +164,15 @@ impl Placer {
                     .await
                     .assign_volume(&manifest)
                     .and_then(accept_target),
-                None => self
-                    .sampler
-                    .sample_targets(class, Targets::SINGLE_SAMPLE_COUNT, None)
-                    .await
-                    .select_best_target(class)
-                    .and_then(|target| accept_target(target)),
+                None => {
+                    let load = self.node.load_meter.get_volume_measurement(manifest.id).load;
+                    let preferred = self.sampler.select_preferred_members([&load], 1);
+                    (self.sampler)
+                        .sample_targets(class, Targets::SINGLE_SAMPLE_COUNT, None, &preferred)
+                        .await
+                        .select_best_target(class, &load)
+                        .and_then(|target| accept_target(target))
+                }
             };
             if target.is_none() && self.is_drained_after_outage() {
                 let message =

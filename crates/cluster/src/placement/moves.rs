@@ -22,6 +22,7 @@ use snapdisk_volume::volume::{ReleaseKind, Volume, VolumeError};
 use crate::connections::HistorySummary;
 use crate::error::OwnerError;
 use crate::failure_detection::FailureDetector;
+use crate::load::VolumeLoad;
 use crate::membership::Membership;
 use crate::node::{Node, Phase};
 use crate::peers::Peers;
@@ -61,7 +62,7 @@ impl VolumeRequest for MoveVolume {
                 let class = volume.get_manifest().settings.durability;
                 let mut targets =
                     mover.sampler.sample_move_targets(class, Targets::SINGLE_SAMPLE_COUNT).await;
-                let target = targets.assign_volume(class).ok_or_else(|| {
+                let target = targets.assign_volume(&mover.node, volume).ok_or_else(|| {
                     if targets.has_member_without_lease {
                         ApiError::new(ErrorCode::Unavailable, "the other servers have no lease")
                     } else {
@@ -225,6 +226,9 @@ impl Mover {
         let manifest = volume.get_manifest();
         let mut request = AcquireVolume::new(&manifest);
         request.history = self.node.connections.export_history(manifest.id, manifest.epoch);
+        let load = self.node.load_meter.get_volume_measurement(manifest.id).load;
+        request.load = VolumeLoad { previous_owner: Some(self.node.name.clone()), ..load };
+        self.node.load_meter.set_volume_load(manifest.id, None);
         // This server acquires the volume again if the target fails.
         if let Some(summary) = request.history.clone() {
             self.node.connections.import_history(manifest.id, summary);

@@ -2,22 +2,79 @@
 
 use snapdisk_format::manifest::{Durability, Incarnation};
 
+use crate::load::{Lateness, ServerLoad, VolumeLoad, get_host};
+
 /// Each new owner reads all of a closed log's indexes from one shard, so their number is bounded.
 pub(crate) const MAX_SUCCESSOR_COUNT: usize = 10;
 /// A smaller difference in volume count is not worth a stall and a forwarding hop.
 pub(crate) const MIN_SURPLUS_COUNT: u64 = 4;
+/// Above this fraction of a server's CPUs, requests begin to wait for each other.
+pub(crate) const BUSY_UTILIZATION: f64 = 0.4;
 
 /// A server that takes volumes, with the load that it has reported.
+#[derive(Clone)]
 pub(crate) struct Target {
     pub server: Incarnation,
     pub volume_count: u64,
     /// Any such server can form a replica set if another can, since all need the same three domains.
     pub has_replica_disk: bool,
+    pub log_shard_index: usize,
+    /// `None` for a server that does not measure its load. It counts as idle and punctual.
+    pub load: Option<ServerLoad>,
+    /// Its usual lateness exceeds the limit of the sample that it belongs to.
+    pub is_slow: bool,
 }
 
 impl Target {
     pub fn supports_class(&self, class: Durability) -> bool {
         class == Durability::Store || self.has_replica_disk
+    }
+
+    pub fn get_cost(&self) -> f64 {
+        self.load.map_or(0.0, |load| load.cost)
+    }
+
+    /// Returns the fraction of its CPUs that its volumes and `added_cost` would occupy.
+    pub fn get_utilization(&self, added_cost: f64) -> f64 {
+        (self.get_cost() + added_cost) / self.load.map_or(1, |load| load.cpu_count.max(1)) as f64
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.get_utilization(0.0) >= BUSY_UTILIZATION
+    }
+
+    pub fn get_sustained_lateness(&self) -> Lateness {
+        self.load.unwrap_or_default().sustained_lateness
+    }
+
+    pub fn add_volume(&mut self, cost: f64) {
+        self.volume_count += 1;
+        self.load.iter_mut().for_each(|load| load.cost += cost);
+    }
+
+    pub fn remove_volume(&mut self, cost: f64) {
+        self.volume_count -= 1;
+        self.load.iter_mut().for_each(|load| load.cost = (load.cost - cost).max(0.0));
+    }
+}
+
+/// How well a server suits one volume, apart from its load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Affinity {
+    None,
+    WarmCache,
+    ClientHost,
+}
+
+impl Affinity {
+    pub fn compute(volume: &VolumeLoad, server: &Incarnation) -> Self {
+        if volume.client_host.as_deref() == Some(get_host(&server.address)) {
+            Self::ClientHost
+        } else if volume.previous_owner.as_ref() == Some(&server.name) {
+            Self::WarmCache
+        } else {
+            Self::None
+        }
     }
 }
 
@@ -25,12 +82,22 @@ impl Target {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Score {
     lacks_class: bool,
-    volume_count: u64,
+    is_slow: bool,
+    is_busy: bool,
+    discounted_volume_count: i64,
 }
 
 /// Scores `target` as the owner of a volume with the durability `class`.
-pub(crate) fn score_target(target: &Target, class: Durability) -> Score {
-    Score { lacks_class: !target.supports_class(class), volume_count: target.volume_count }
+pub(crate) fn score_target(target: &Target, class: Durability, volume: &VolumeLoad) -> Score {
+    // The largest discount is below the threshold of `has_surplus`, so rebalancing does not undo it.
+    let discount =
+        Affinity::compute(volume, &target.server) as u64 * (1 + target.volume_count / 20);
+    Score {
+        lacks_class: !target.supports_class(class),
+        is_slow: target.is_slow,
+        is_busy: target.is_busy(),
+        discounted_volume_count: target.volume_count as i64 - discount as i64,
+    }
 }
 
 /// Returns whether a server with `own_volume_count` volumes should move one to `target`.
@@ -75,16 +142,17 @@ impl SuccessorSet {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use snapdisk_format::LogId;
     use snapdisk_format::manifest::Durability::{Replicated, Store};
 
     use super::*;
 
-    fn create_target(log: u64, volume_count: u64, has_replica_disk: bool) -> Target {
+    pub fn create_target(log: u64, volume_count: u64, has_replica_disk: bool) -> Target {
         let name = format!("server-{log}");
         let server = Incarnation { log: LogId(log), address: name.clone(), name };
-        Target { server, volume_count, has_replica_disk }
+        let (log_shard_index, load, is_slow) = (0, None, false);
+        Target { server, volume_count, has_replica_disk, log_shard_index, load, is_slow }
     }
 
     /// Returns the successors' logs for 20 volumes. The candidates have the logs 0 to 12.
@@ -97,8 +165,30 @@ mod tests {
     #[test]
     fn class_support_outranks_the_volume_count() {
         let (diskless, loaded) = (create_target(1, 0, false), create_target(2, 100, true));
-        assert!(score_target(&diskless, Store) < score_target(&loaded, Store));
-        assert!(score_target(&loaded, Replicated) < score_target(&diskless, Replicated));
+        let score = |target, class| score_target(target, class, &VolumeLoad::default());
+        assert!(score(&diskless, Store) < score(&loaded, Store));
+        assert!(score(&loaded, Replicated) < score(&diskless, Replicated));
+    }
+
+    #[test]
+    fn affinity_outranks_only_a_small_difference_in_volume_count() {
+        let name = Some("server-1".to_owned());
+        let on_host = VolumeLoad { client_host: name.clone(), ..VolumeLoad::default() };
+        let warm = VolumeLoad { previous_owner: name, ..VolumeLoad::default() };
+        for (volume, volume_count, is_slow, expected) in [
+            (&on_host, 45, false, true),
+            (&on_host, 47, false, false),
+            (&on_host, 0, true, false),
+            (&warm, 42, false, true),
+            (&warm, 44, false, false),
+        ] {
+            let targets = [
+                Target { is_slow, ..create_target(1, volume_count, false) },
+                create_target(2, 40, false),
+            ];
+            let [preferred, other] = targets.map(|target| score_target(&target, Store, volume));
+            assert_eq!(preferred < other, expected, "{volume:?}, {volume_count} volumes");
+        }
     }
 
     #[test]

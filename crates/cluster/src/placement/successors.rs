@@ -48,7 +48,8 @@ pub(crate) async fn find_successors<'a>(
         _ => Durability::Store,
     };
     if !targets.supports_class(class) {
-        targets = sampler.sample_targets(class, Targets::BATCH_SAMPLE_COUNT, Some(log.id)).await;
+        targets =
+            sampler.sample_targets(class, Targets::BATCH_SAMPLE_COUNT, Some(log.id), &[]).await;
     }
     let set = SuccessorSet::new(candidates, targets.loads);
     Successors { log, set, is_isolated: targets.is_isolated }

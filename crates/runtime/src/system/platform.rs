@@ -9,7 +9,7 @@ use super::process_exit;
 use super::thread_pools::{
     AUXILIARY_POOL, BACKGROUND_POOL, IS_BACKGROUND_THREAD, RENEWAL_POOL, yield_processor,
 };
-use crate::{Instant, Platform, Runtime};
+use crate::{CpuUsage, Instant, Platform, Runtime};
 
 /// Returns a runtime whose tasks and timers run on the calling thread's tokio runtime.
 pub fn create_runtime() -> Runtime {
@@ -39,6 +39,11 @@ impl Platform for SystemPlatform {
 
     fn has_process_exited(&self, description: &str, has_same_host: bool) -> bool {
         process_exit::has_process_exited(description, has_same_host)
+    }
+
+    fn get_cpu_usage(&self) -> CpuUsage {
+        let cpu_count = tokio::runtime::Handle::current().metrics().num_workers();
+        CpuUsage { process_time: read_clock(ClockId::ProcessCPUTime), cpu_count }
     }
 
     fn get_unix_time(&self) -> Duration {

@@ -125,6 +125,11 @@ impl GatewayService {
             }
             return (encode_message(&Err::<(), _>(convert_api_error(error))), None);
         }
+        if let Call::Open(ExportId::Volume { volume, .. })
+        | Call::Attach(AttachRequest { volume, .. }) = call
+        {
+            self.node.load_meter.record_client_address(volume, peer);
+        }
         let response = match call {
             Call::Resolve { target } => {
                 encode_message(&self.resolve_target(&target).await.map_err(convert_api_error))

@@ -1,6 +1,7 @@
 //! Failures at peak load, through gateways, on a sharded store of limited bandwidth.
 
 mod known_issues;
+mod rebalancing;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;

@@ -156,9 +156,7 @@ fn partial_write_to_a_rewritten_and_an_uncached_block_does_not_starve() {
     });
 }
 
-/// A known issue: rebalancing counts only volumes.
 #[test]
-#[should_panic(expected = "the slow server keeps all its volumes")]
 fn volumes_leave_a_server_that_cannot_keep_up() {
     expect_moves_from_slow_server(1500);
 }

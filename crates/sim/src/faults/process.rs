@@ -24,6 +24,9 @@ const ACQUISITION_STEPS: [RequestFilter; 3] = [
     RequestFilter::new(Operation::Put, "/manifest"),
     RequestFilter::new(Operation::List, "logs/"),
 ];
+/// The share of the pauses that are a series of short stalls, which rebalancing reacts to.
+const STALL_PROBABILITY: f64 = 0.1;
+const STALL_SERIES_DURATION: Duration = Duration::from_secs(6);
 const MAX_POLLS_BEFORE_PAUSE: u64 = 12;
 const MAX_WALL_CLOCK_ERROR: Duration = Duration::from_secs(400 * 24 * 3600);
 
@@ -95,8 +98,29 @@ impl FaultInjector {
         fault.await;
     }
 
+    /// Stops `node` for a third of the time, in pauses that its lease outlasts.
+    async fn stall_repeatedly(&self, node: &Node) {
+        self.record_fault("fault_stalls", &node.name);
+        let (runtime, process) = (&self.cluster.runtime, node.get_process());
+        let max_stall = self.cluster.config.server.engine.lease_duration / 4;
+        let stall = self.random.draw_duration(max_stall / 4..=max_stall);
+        let repeat_stalls = async {
+            loop {
+                process.pause();
+                runtime.sleep(stall).await;
+                process.resume();
+                runtime.sleep(stall * 2).await;
+            }
+        };
+        self.run_until_stopped::<()>(STALL_SERIES_DURATION, repeat_stalls).await;
+        process.resume();
+    }
+
     pub(super) async fn pause_server(&self) {
         let Some(Claim { node, .. }) = &self.claim_node(self.cluster.pick_node()) else { return };
+        if self.random.draw_bool(STALL_PROBABILITY) {
+            return self.stall_repeatedly(node).await;
+        }
         let held_request = self.pause_at_await_point(node).await;
         self.record_fault("fault_pause", &node.name);
         if self.random.draw_bool(0.5) {
