@@ -26,5 +26,4 @@ In 24 seeds of the faster test at `be673aa`, the longest commit exceeded 40 s in
 `no_commit_starves_on_shards_that_an_outage_has_saturated` expects that. The median was 5.8 to 11.1 s, and above that test's limit of 10 s
 in two seeds, so a change that shifts its seed can fail it.
 
-A slow server also keeps its volumes (`volumes_leave_a_server_that_cannot_keep_up`), since rebalancing counts only volumes,
-unless its requests [time out](owner-that-cannot-commit.md). No other fix was tried.
+A slow server also kept its volumes, until [rebalancing measured lateness](placement-by-load.md).
