@@ -37,6 +37,7 @@ use crate::request_ids::{
     check_not_archived, check_refused_ids, is_request_applied, record_request,
 };
 use crate::settings::NewVolume;
+use crate::volume_ids::draw_volume_id;
 use crate::{Edit, Precondition, Router, find_content_source, find_snapshot};
 
 const INITIAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -245,7 +246,7 @@ impl Creator {
         free_name: &FreeName,
         parent: Option<VolumeId>,
     ) -> Result<Option<Versioned<Manifest>>, CatalogError> {
-        let id = VolumeId(self.runtime.random_u64());
+        let id = draw_volume_id(&self.runtime, &self.store, name);
         let entry = IndexEntry { name: name.to_owned(), volume: id };
         self.create_empty_object(&entry.get_key()).await?;
         let verify_free_name = async {

@@ -21,6 +21,7 @@ mod routing;
 pub mod schedule;
 mod settings;
 mod unrecoverable;
+mod volume_ids;
 
 pub use bare_name::{BareName, StoredExportRecord};
 pub use creation::{CreationConfig, Creator, abandon_creation, write_pin};

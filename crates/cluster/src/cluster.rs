@@ -188,8 +188,10 @@ impl Cluster {
             address: nbd_address.clone(),
             file: environment.replica_file.clone(),
         });
-        let engine =
-            start_incarnation(runtime, store, &object_cache, engine, name, nbd_address).await?;
+        let start_engine = || async {
+            Ok(start_incarnation(runtime, store, &object_cache, engine, name, nbd_address).await?)
+        };
+        let engine = retry_rejected_step(runtime, retry_interval, start_engine).await?;
         engine.set_earlier_logs(earlier_logs);
         let node = Node::new(config, environment, object_cache, replicas, engine);
         let cluster = Self(Arc::new(ClusterParts::new(
@@ -225,6 +227,11 @@ impl Cluster {
             runtime.spawn(self.path_monitor.clone().monitor_paths()),
             runtime.spawn(self.drainer.clone().move_remaining_volumes()),
         ];
+        if self.node.store.get_shard_count() > 1 {
+            tasks.push(
+                runtime.spawn(self.path_monitor.clone().monitor_log_shard(self.mover.clone())),
+            );
+        }
         if self.node.store.has_modification_times() {
             let (node, membership) = (self.node.clone(), self.membership.clone());
             tasks.push(runtime.spawn(self.bucket_copy.clone().follow_marker(node, membership)));

@@ -3,6 +3,7 @@
 snapdisk_runtime::declare_events! {
     pub(crate) CALL_FROM_OTHER_CLUSTER_REFUSED = "call_from_other_cluster_refused";
     pub(crate) FENCE_AWAITED = "fence_awaited";
+    pub(crate) LOG_SHARD_DOWN = "log_shard_down";
     pub(crate) REPLICA_AWAITED = "replica_awaited";
     pub(crate) SERVER_EVICTED = "server_evicted";
     pub(crate) SERVER_EXIT_DETECTED = "server_exit_detected";

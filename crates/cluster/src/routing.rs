@@ -251,6 +251,10 @@ impl VolumeRouter {
             (None, _) if self.is_handover_pending(state, &manifest) => {
                 return Err(OwnerError::Retry(format!("volume {} is being moved", state.id)));
             }
+            // This server could not acquire the volume before its log's shard returns.
+            _ if engine.is_log_unavailable() => {
+                self.placer.place_volume(manifest, closed_log, Placement::LightlyLoaded).await?
+            }
             (_, IfOwnerless::Report) => {
                 self.placer.place_volume(manifest, closed_log, Placement::Local).await?
             }

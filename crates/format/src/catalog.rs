@@ -13,6 +13,9 @@ use crate::{SnapshotId, VolumeId};
 /// The number of partitions of the name records, and of the index.
 pub const SHARD_COUNT: u64 = 16;
 
+/// The prefixes of the keys for which [`find_name_group`] has a result.
+pub const NAME_OBJECT_PREFIXES: [&str; 4] = ["names/", "index/", "exports/", "requests/"];
+
 /// The prefix of all manifests, pins and segments.
 pub const VOLUMES_PREFIX: &str = "volumes/";
 
@@ -33,10 +36,24 @@ impl Record for NameRecord {
 }
 
 pub fn get_name_key(name: &str) -> String {
-    format!("names/{:x}/{name}", get_shard(name))
+    get_name_group_prefix(get_name_group(name)) + name
 }
 
-fn get_shard(name: &str) -> u64 {
+pub fn get_name_group_prefix(group: u64) -> String {
+    format!("names/{group:x}/")
+}
+
+/// Returns the name group of a partition of name records, index entries, export records or archived requests.
+pub fn find_name_group(partition: &str) -> Option<u64> {
+    match partition.split_once('/')? {
+        ("names" | "index", group) => u64::from_str_radix(group, 16).ok(),
+        ("exports" | "requests", name) => Some(get_name_group(name)),
+        _ => None,
+    }
+}
+
+/// Returns the partition of the name records, and of the index, that has `name`.
+pub fn get_name_group(name: &str) -> u64 {
     crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, name.as_bytes()) % SHARD_COUNT
 }
 
@@ -63,12 +80,12 @@ pub struct IndexEntry {
 
 impl IndexEntry {
     pub fn get_key(&self) -> String {
-        get_index_prefix(get_shard(&self.name)) + &self.get_cursor()
+        get_index_prefix(get_name_group(&self.name)) + &self.get_cursor()
     }
 
     /// Returns the prefix of the keys of all entries for `name`.
     pub fn get_name_prefix(name: &str) -> String {
-        format!("{}{name}{INDEX_SEPARATOR}", get_index_prefix(get_shard(name)))
+        format!("{}{name}{INDEX_SEPARATOR}", get_index_prefix(get_name_group(name)))
     }
 
     /// Returns the part of the key after the shard's prefix.

@@ -8,6 +8,8 @@
 pub enum Feature {
     /// Every collector keeps a snapshot that has a hold, so its gateway needs no lease.
     SnapshotHolds,
+    /// A sharded cluster that is created with this feature keeps all objects of a name on one shard.
+    ColocatedNames,
     /// A [`crate::Generation`] other than zero.
     ClusterGeneration,
     /// [`crate::cluster::Settings::default_durability`].
@@ -54,6 +56,7 @@ impl Feature {
     pub fn get_format_version(self) -> u16 {
         match self {
             Self::SnapshotHolds => 4,
+            Self::ColocatedNames => 4,
             Self::ClusterGeneration => 4,
             Self::DefaultDurability => 4,
             Self::FixedSectorSize => 4,

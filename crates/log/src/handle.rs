@@ -33,6 +33,8 @@ pub struct Log {
     /// Shared by both logs of an incarnation.
     pub(crate) set_copy: Arc<SetCopy<ReplicaSet>>,
     has_evicted_records: Watch<bool>,
+    /// The log's shard is down, and other shards work.
+    pub is_unavailable: Watch<bool>,
     is_backlog_paced: AtomicBool,
     sources: Mutex<BTreeMap<VolumeId, Weak<dyn RecordSource>>>,
     /// The sources with due batches.
@@ -64,6 +66,7 @@ impl Log {
             ownership,
             set_copy: Arc::default(),
             has_evicted_records: Watch::default(),
+            is_unavailable: Watch::default(),
             is_backlog_paced: AtomicBool::new(true),
             sources: Mutex::default(),
             ready_sources: Watch::default(),

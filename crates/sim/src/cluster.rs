@@ -20,7 +20,7 @@ use snapdisk_sim_runtime::{
 use crate::copy_knowledge::CopyKnowledge;
 use crate::disruptions::Disruptions;
 use crate::server_settings::vary_settings;
-use crate::store::{DamagingStore, MonitoredStore, TriggeringStore, WrongBodyStore};
+use crate::store::{DamagingStore, MonitoredStore, TriggeringStore, VirtualShards, WrongBodyStore};
 
 /// The host of all plain clients.
 pub const CLIENT_HOST: &str = "client";
@@ -48,6 +48,7 @@ pub struct ClusterConfig {
     /// The store's behaviour while no fault is injected.
     pub store: FaultConfig,
     pub list_page_size: usize,
+    pub shard_count: usize,
 }
 
 impl Default for ClusterConfig {
@@ -64,6 +65,7 @@ impl Default for ClusterConfig {
             network: NetworkConfig::default(),
             store: FaultConfig::with_latency(Duration::from_millis(50)),
             list_page_size: 1000,
+            shard_count: 1,
         }
     }
 }
@@ -98,6 +100,7 @@ pub struct Node {
     failure_domain: String,
     /// This host's path to the store.
     pub store: Arc<FaultyStore>,
+    pub shards: Arc<VirtualShards>,
     pub triggers: Arc<TriggeringStore>,
     pub disk: Arc<SimulatedDisk>,
     pub replica_file: Arc<SimulatedDurableFile>,
@@ -170,11 +173,13 @@ impl Cluster {
         let create_node = |index| {
             let triggers = TriggeringStore::new(wrong_bodies.clone());
             let faulty = FaultyStore::new(runtime.clone(), triggers.clone(), config.store.clone());
+            let store = Arc::new(faulty);
             Arc::new(Node {
                 name: format!("server-{index}"),
                 address: format!("server-{index}:10809"),
                 failure_domain: format!("domain-{}", index % FAILURE_DOMAIN_COUNT),
-                store: Arc::new(faulty),
+                shards: VirtualShards::new(store.clone(), config.shard_count),
+                store,
                 triggers,
                 disk: SimulatedDisk::new(simulation),
                 replica_file: SimulatedDurableFile::new(simulation, config.replica_disk_bytes),
@@ -257,7 +262,7 @@ impl Cluster {
         config.cluster.failure_domain = Some(node.failure_domain.clone());
         let environment = Environment {
             runtime: process.get_runtime(),
-            backend: node.store.clone(),
+            backend: node.shards.clone(),
             network: self.network.get_host_network(&node.name),
             listener: self.network.listen(&node.name, &node.address),
             authenticator: None,

@@ -91,6 +91,7 @@ fn draw_cluster(random: &Random, is_fault_free: bool) -> ClusterConfig {
         },
         store: draw_store(random, is_fault_free),
         list_page_size: random.pick_item(&[3, 16, 1000, 1000]),
+        shard_count: random.pick_item(&[1, 1, 1, 3]),
         ..ClusterConfig::default()
     }
 }

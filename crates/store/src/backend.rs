@@ -236,6 +236,10 @@ pub trait StoreBackend: Send + Sync + 'static {
         1
     }
 
+    fn get_shard_index(&self, _key: &str) -> usize {
+        0
+    }
+
     /// Reports that the caller has dropped a request at its timeout, and not as a redundant hedge.
     fn record_timeout(&self, _operation: Operation, _error: &RequestError) {}
 }

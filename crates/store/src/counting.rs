@@ -139,6 +139,10 @@ impl StoreBackend for CountingStore {
         self.backend.get_shard_count()
     }
 
+    fn get_shard_index(&self, key: &str) -> usize {
+        self.backend.get_shard_index(key)
+    }
+
     fn record_timeout(&self, operation: Operation, error: &RequestError) {
         self.count_error(operation, error);
         self.backend.record_timeout(operation, error);

@@ -13,6 +13,7 @@ mod reliable;
 mod request_class;
 #[cfg(feature = "s3")]
 mod s3;
+mod shard_map;
 mod sharded;
 mod staged_uploads;
 mod startup;

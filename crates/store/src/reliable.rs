@@ -38,7 +38,6 @@ use crate::health::{Health, Outage};
 use crate::hedging::LatencyTracker;
 use crate::pacing::{PacingPolicy, UploadPacer};
 use crate::request_class::RequestClass;
-use crate::sharded::get_shard_index;
 use crate::{ETag, Object, Operation, PutCondition, RequestError, StoreBackend};
 
 const MAX_KEYS_PER_DELETE: usize = 1000;
@@ -204,7 +203,7 @@ impl Store {
     }
 
     pub fn get_shard_index(&self, key: &str) -> usize {
-        get_shard_index(key, self.get_shard_count())
+        self.0.backend.get_shard_index(key)
     }
 
     /// Returns the cluster's active format version, as far as this process has observed it.
@@ -493,7 +492,7 @@ impl Store {
     ) -> Result<T, RequestError> {
         let Shared { runtime, config, classes, shards, health, backend, .. } = &*self.0;
         let Request { class, key, size_bytes, operation, .. } = request;
-        let shard_index = get_shard_index(key, shards.len());
+        let shard_index = self.get_shard_index(key);
         let shard = &shards[shard_index];
         let base_timeout = config.request_timeout
             + Duration::from_millis(size_bytes.saturating_mul(1000) / MIN_BYTES_PER_SECOND);

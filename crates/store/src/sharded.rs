@@ -6,42 +6,29 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
-use snapdisk_format::keys::get_original_key;
-use xxhash_rust::xxh3::xxh3_64;
 
+use crate::shard_map::{ShardMap, get_partition};
 use crate::{
     ETag, ListPage, ListRequest, ListResponse, Object, PutCondition, RequestError, StoreBackend,
     UploadPacer,
 };
 
-/// Assigns each partition, the first two path components of a key, to one shard. The hash is part
-/// of the stored format.
 pub(crate) struct ShardedStore {
     /// Not empty.
     pub(crate) shards: Vec<Arc<dyn StoreBackend>>,
+    pub(crate) map: ShardMap,
     pub(crate) bucket_id: u64,
 }
 
-/// Returns the text before the second slash, if there is one. A copy has its original's partition.
-fn get_partition(key: &str) -> Option<&str> {
-    let key = get_original_key(key);
-    key.match_indices('/').nth(1).map(|(index, _)| &key[..index])
-}
-
-pub(crate) fn get_shard_index(key: &str, shard_count: usize) -> usize {
-    let partition = get_partition(key).unwrap_or(key);
-    (xxh3_64(partition.as_bytes()) % shard_count as u64) as usize
-}
-
 /// Returns the indexes of the shards that can have a key under `prefix`.
-pub(crate) fn get_listed_shards(prefix: &str, shard_count: usize) -> Range<usize> {
-    let index = get_shard_index(prefix, shard_count);
-    if get_partition(prefix).is_some() { index..index + 1 } else { 0..shard_count }
+pub(crate) fn get_listed_shards(backend: &dyn StoreBackend, prefix: &str) -> Range<usize> {
+    let index = backend.get_shard_index(prefix);
+    if get_partition(prefix).is_some() { index..index + 1 } else { 0..backend.get_shard_count() }
 }
 
 impl ShardedStore {
     fn get_shard(&self, key: &str) -> &dyn StoreBackend {
-        &*self.shards[get_shard_index(key, self.shards.len())]
+        &*self.shards[self.get_shard_index(key)]
     }
 }
 
@@ -79,7 +66,7 @@ impl StoreBackend for ShardedStore {
         prefix: &str,
         start_after: Option<&str>,
     ) -> Result<ListPage, RequestError> {
-        let shards = &self.shards[get_listed_shards(prefix, self.shards.len())];
+        let shards = &self.shards[get_listed_shards(self, prefix)];
         let requests = shards.iter().map(|shard| shard.list(prefix, start_after));
         Ok(merge_pages(try_join_all(requests).await?))
     }
@@ -91,7 +78,7 @@ impl StoreBackend for ShardedStore {
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
         let mut keys_by_shard = vec![Vec::new(); self.shards.len()];
         for key in keys {
-            keys_by_shard[get_shard_index(key, self.shards.len())].push(key.clone());
+            keys_by_shard[self.get_shard_index(key)].push(key.clone());
         }
         let batches = self.shards.iter().zip(&keys_by_shard).filter(|(_, keys)| !keys.is_empty());
         try_join_all(batches.map(|(shard, keys)| shard.delete(keys))).await.map(drop)
@@ -119,6 +106,10 @@ impl StoreBackend for ShardedStore {
 
     fn get_shard_count(&self) -> usize {
         self.shards.len()
+    }
+
+    fn get_shard_index(&self, key: &str) -> usize {
+        self.map.get_shard_index(key)
     }
 }
 

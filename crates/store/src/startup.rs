@@ -86,7 +86,7 @@ pub async fn open_backend(
         .map(|(client, shard)| client.run_step(probe::test_store(client, &shard.backend)));
     let (_, states) = try_join(try_join_all(probes), layout::read_states(&clients)).await?;
     // The layout is created with conditional writes, so only after they have passed the test.
-    let initial_names = layout::establish_layout(&clients, states).await?;
+    let (initial_names, map) = layout::establish_layout(&clients, states).await?;
     if clients.len() > 1 {
         lineage::advance_lineage(&clients, initial_names, confirmation).await?;
     }
@@ -94,7 +94,7 @@ pub async fn open_backend(
     let names = Vec::from_iter(shards.iter().map(|shard| shard.name.as_str()));
     let bucket_id = xxh3_64_with_seed(names.join("\n").as_bytes(), store_id);
     let shards = shards.into_iter().map(|shard| shard.backend).collect();
-    Ok(Arc::new(CountingStore::new(Arc::new(ShardedStore { shards, bucket_id }))))
+    Ok(Arc::new(CountingStore::new(Arc::new(ShardedStore { shards, map, bucket_id }))))
 }
 
 struct ShardClient {

@@ -184,6 +184,16 @@ impl Engine {
         self.wait_for_acquisitions().await;
     }
 
+    /// While the log's shard is down and others work, the checkpoints and releases of `store` volumes do not
+    /// wait for the lease. Their CAS fails after any takeover, so the wait only avoids useless pauses.
+    pub fn set_log_unavailable(&self, is_unavailable: bool) {
+        self.0.log.is_unavailable.update(|current| *current = is_unavailable);
+    }
+
+    pub fn is_log_unavailable(&self) -> bool {
+        *self.0.log.is_unavailable.lock()
+    }
+
     /// Waits for the acquisitions that have started before this call.
     pub async fn wait_for_acquisitions(&self) {
         self.0.acquirer.wait_for_attempts().await;

@@ -2,6 +2,8 @@
 //!
 //! `models/failure-detection.pml` has the rule. No other server sees such a failure.
 
+mod log_shard;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -104,15 +106,20 @@ impl PathMonitor {
         while self.check_path(key).await != PathStatus::Working {}
     }
 
-    async fn check_path(&self, key: &str) -> PathStatus {
-        let Node { runtime, store, config, .. } = &*self.node;
-        let end_time = runtime.now() + OWN_PROBE_TIMEOUT;
+    async fn is_shard_reachable(&self, key: &str) -> bool {
+        let Node { runtime, store, .. } = &*self.node;
         let probe = |index: u32| async move {
             runtime.sleep(OWN_PROBE_TIMEOUT / 2 / OWN_ATTEMPT_COUNT * index).await;
             matches!(store.probe_path(key).await, Ok(()) | Err(RequestError::Throttled))
         };
         let attempts = FuturesUnordered::from_iter((0..OWN_ATTEMPT_COUNT).map(probe));
-        if runtime.timeout(OWN_PROBE_TIMEOUT, attempts.any(ready)).await == Ok(true) {
+        runtime.timeout(OWN_PROBE_TIMEOUT, attempts.any(ready)).await == Ok(true)
+    }
+
+    async fn check_path(&self, key: &str) -> PathStatus {
+        let Node { runtime, config, .. } = &*self.node;
+        let end_time = runtime.now() + OWN_PROBE_TIMEOUT;
+        if self.is_shard_reachable(key).await {
             return PathStatus::Working;
         }
         runtime.sleep_until(end_time).await;

@@ -22,7 +22,7 @@ use snapdisk_runtime::{Instant, Runtime, Watch};
 use self::peer_set::{PeerCheck, SetStatus};
 pub(crate) use self::rounds::{ConfirmationRounds, RoundNumber};
 pub(crate) use self::store_check::StoreCheck;
-pub use self::unconfirmed::Unconfirmed;
+pub use self::unconfirmed::{ReleaseProof, Unconfirmed};
 use crate::lease::{Fenced, Lease};
 
 /// A round that the peers have not confirmed after this long is also requested from the store.

@@ -1,7 +1,15 @@
 //! A reply that cannot be sent before its proof of ownership.
 
+use futures::future::{BoxFuture, OptionFuture};
+
 use super::{Ownership, PendingProof};
 use crate::lease::Fenced;
+
+/// The volume of a reply, whose own release can replace the proof.
+pub trait ReleaseProof: Sync {
+    /// Returns once this server's CAS has ended the volume's epoch, so no takeover can have preceded that.
+    fn wait_for_release(&self) -> BoxFuture<'_, ()>;
+}
 
 /// A value that this server has looked up, and that is stale if another server had acquired the
 /// volume by then. Only [`Unconfirmed::confirm`] returns the value:
@@ -39,17 +47,27 @@ use crate::lease::Fenced;
 pub struct Unconfirmed<'a, T> {
     ownership: &'a Ownership,
     proof: PendingProof,
+    release: Option<&'a dyn ReleaseProof>,
     value: T,
 }
 
 impl<'a, T> Unconfirmed<'a, T> {
     pub(super) fn new(ownership: &'a Ownership, proof: PendingProof, value: T) -> Self {
-        Self { ownership, proof, value }
+        Self { ownership, proof, release: None, value }
+    }
+
+    pub fn accept_release(self, release: &'a dyn ReleaseProof) -> Self {
+        Self { release: Some(release), ..self }
     }
 
     /// Waits for the proof that [`Ownership::start_proof`] has started.
     pub async fn confirm(self) -> Result<T, Fenced> {
-        self.ownership.wait_for_proof(self.proof).await?;
+        let release = self.release.map(|it| async move { it.wait_for_release().await });
+        tokio::select! {
+            biased;
+            result = self.ownership.wait_for_proof(self.proof) => result?,
+            Some(()) = OptionFuture::from(release) => {}
+        }
         Ok(self.value)
     }
 
@@ -59,6 +77,7 @@ impl<'a, T> Unconfirmed<'a, T> {
         self,
         fetch: impl FnOnce(T) -> F,
     ) -> Result<Unconfirmed<'a, U>, E> {
-        Ok(Unconfirmed::new(self.ownership, self.proof, fetch(self.value).await?))
+        let Self { ownership, proof, release, value } = self;
+        Ok(Unconfirmed { ownership, proof, release, value: fetch(value).await? })
     }
 }

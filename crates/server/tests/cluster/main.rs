@@ -36,6 +36,7 @@ mod replica_sets;
 mod replicated_commits;
 mod replicated_takeover;
 mod settings;
+mod shard_outage;
 mod shutdown;
 mod single_writer;
 mod snapshot_failover;

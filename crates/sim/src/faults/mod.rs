@@ -44,6 +44,8 @@ pub enum Fault {
     Firewall,
     /// Cuts one server or all of them off from the store.
     StoreOutage,
+    /// The same for one of several shards.
+    ShardOutage,
     /// Makes one kind of store fault frequent for one kind of request.
     StoreFaultBurst,
     Disk,
@@ -52,7 +54,7 @@ pub enum Fault {
 
 impl Fault {
     /// The relative frequencies, before a seed varies them.
-    pub const WEIGHTS: [(Self, u64); 15] = [
+    pub const WEIGHTS: [(Self, u64); 16] = [
         (Self::Crash, 6),
         (Self::CrashAll, 1),
         (Self::PartitionedCrash, 3),
@@ -65,6 +67,7 @@ impl Fault {
         (Self::ConnectionReset, 3),
         (Self::Firewall, 4),
         (Self::StoreOutage, 4),
+        (Self::ShardOutage, 4),
         (Self::StoreFaultBurst, 8),
         (Self::Disk, 2),
         (Self::ReplicaDisk, 3),
@@ -130,6 +133,7 @@ impl FaultInjector {
             Fault::ConnectionReset => self.reset_connections(),
             Fault::Firewall => self.refuse_connections().await,
             Fault::StoreOutage => self.start_store_outage().await,
+            Fault::ShardOutage => self.start_shard_outage().await,
             Fault::StoreFaultBurst => self.start_store_fault_burst().await,
             Fault::Disk => self.degrade_disk().await,
             Fault::ReplicaDisk => self.degrade_replica_disk().await,

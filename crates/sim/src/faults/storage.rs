@@ -11,6 +11,9 @@ use super::FaultInjector;
 use crate::cluster::Node;
 use crate::store::RequestFilter;
 
+/// After this time, a server whose log is on a failed shard starts to move its volumes.
+const SHARD_OUTAGE_DETECTION_TIME: Duration = Duration::from_secs(4);
+
 /// The requests at which faults are aimed. The most consequential ones are listed twice.
 pub(super) const PROTOCOL_STEPS: [RequestFilter; 16] = [
     RequestFilter::new(Operation::Put, "/manifest"),
@@ -65,8 +68,28 @@ impl FaultInjector {
         self.cut_off_store(&self.pick_one_or_all_nodes(0.2)).await;
     }
 
+    /// If other servers still reach the shard, their takeovers compete with the releases that lack a lease.
+    pub(super) async fn start_shard_outage(&self) {
+        let (runtime, shard_count) = (&self.cluster.runtime, self.cluster.config.shard_count);
+        if shard_count == 1 {
+            return;
+        }
+        let (nodes, index) = (self.pick_one_or_all_nodes(0.6), self.random.draw_index(shard_count));
+        let config = self.draw_outage(FaultConfig::default());
+        let names: Vec<_> = nodes.iter().map(|node| &node.name).collect();
+        self.record_fault("fault_shard_outage", (&names, index, &config));
+        nodes.iter().for_each(|node| node.shards.set_faults(runtime, index, Some(config.clone())));
+        self.run_until_stopped(SHARD_OUTAGE_DETECTION_TIME, std::future::pending::<()>()).await;
+        self.hold_fault().await;
+        nodes.iter().for_each(|node| node.shards.set_faults(runtime, index, None));
+    }
+
     pub(super) async fn cut_off_store(&self, nodes: &[Arc<Node>]) {
-        let mut config = self.cluster.config.store.clone();
+        let config = self.draw_outage(self.cluster.config.store.clone());
+        self.apply_store_faults("fault_store_outage", nodes, config).await;
+    }
+
+    fn draw_outage(&self, mut config: FaultConfig) -> FaultConfig {
         match self.random.draw_index(5) {
             0 => config.is_unavailable = true,
             1 => config.hang_probability = 1.0,
@@ -74,7 +97,7 @@ impl FaultInjector {
             3 => config.rejection_probability = 1.0,
             _ => (config.late_probability, config.lost_response_probability) = (1.0, 0.0),
         }
-        self.apply_store_faults("fault_store_outage", nodes, config).await;
+        config
     }
 
     pub(super) async fn start_store_fault_burst(&self) {

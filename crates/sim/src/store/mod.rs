@@ -1,8 +1,8 @@
 //! The layers around the emulator's store and fault model.
 //!
 //! ```text
-//! server -> FaultyStore -> TriggeringStore -> WrongBodyStore -> DamagingStore -> MonitoredStore -> MemoryStore
-//!           (one of each per server)          (shared)
+//! server -> VirtualShards -> FaultyStore -> TriggeringStore -> WrongBodyStore -> DamagingStore -> MonitoredStore -> MemoryStore
+//!           (one of each per server)                           (shared)
 //! ```
 
 mod damage;
@@ -10,10 +10,12 @@ mod invariants;
 mod loss_age;
 mod monitor;
 mod replication;
+mod shards;
 mod trigger;
 mod wrong_bodies;
 
 pub use damage::DamagingStore;
 pub use monitor::MonitoredStore;
+pub use shards::VirtualShards;
 pub use trigger::{HeldRequest, RequestFilter, TriggeringStore};
 pub use wrong_bodies::WrongBodyStore;

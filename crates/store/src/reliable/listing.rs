@@ -120,7 +120,7 @@ impl Store {
                 self.wait_after_omission(prefix, &omitted_key, &mut failing_since).await?;
             }
         };
-        let shard_indexes = get_listed_shards(prefix, self.0.shards.len());
+        let shard_indexes = get_listed_shards(&*self.0.backend, prefix);
         try_join_all(shard_indexes.map(list_shard)).await.map(merge_pages)
     }
 

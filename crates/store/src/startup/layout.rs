@@ -11,13 +11,15 @@
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use snapdisk_format::FORMAT_VERSION;
+use snapdisk_format::catalog::NAME_OBJECT_PREFIXES;
 use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord};
 use snapdisk_format::envelope::{Record, get_frame_version};
+use snapdisk_format::{FORMAT_VERSION, Feature};
 
 use super::lineage::LINEAGE_KEY;
 use super::records::{StoredRecord, read_record};
 use super::{ShardClient, StartupError, StartupFailure};
+use crate::shard_map::ShardMap;
 use crate::{ETag, PutOutcome, Store};
 
 const IDENTITY_KEY: &str = "store/identity";
@@ -26,6 +28,9 @@ const LAYOUT_KEY: &str = "store/layout";
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct Identity {
     id: u64,
+    /// The value in the first shard's identity applies. The layouts repeat it, so it survives the loss of either.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    are_names_colocated: bool,
 }
 
 impl Record for Identity {
@@ -61,20 +66,24 @@ pub(super) async fn read_states(clients: &[ShardClient]) -> Result<Vec<ShardStat
 }
 
 /// Succeeds only if every shard records exactly these shards, in this order. Returns the names
-/// that the first server used.
+/// that the first server used, and the assignment of the keys.
 pub(super) async fn establish_layout(
     clients: &[ShardClient],
     states: Vec<ShardState>,
-) -> Result<Vec<String>, StartupError> {
+) -> Result<(Vec<String>, ShardMap), StartupError> {
     let shards = || clients.iter().zip(&states);
     let version = find_record_version(clients, &states).await?;
+    let are_names_colocated = clients.len() > 1
+        && states[0].identity.value.is_none()
+        && version >= Feature::ColocatedNames.get_format_version()
+        && can_colocate_names(clients).await?;
     let identities = try_join_all(shards().enumerate().map(|(index, (client, state))| {
         let states = &states;
         client.run_step(async move {
             let identity = match (state.identity.value, &state.layout.value) {
                 (Some(identity), _) => return Ok(identity),
                 (None, Some(layout)) => recover_identity(clients, states, layout, index)?,
-                (None, None) => Identity { id: client.runtime.random_u64() },
+                (None, None) => Identity { id: client.runtime.random_u64(), are_names_colocated },
             };
             create_record(&client.store, IDENTITY_KEY, state.identity.get_etag(), identity, version)
                 .await
@@ -88,6 +97,8 @@ pub(super) async fn establish_layout(
         }
     }
 
+    let are_names_colocated = identities[0].are_names_colocated;
+    let map = ShardMap { shard_count: clients.len(), are_names_colocated };
     let names = clients.iter().map(|client| client.name.clone()).collect();
     let configured = Layout { identities, names };
     let verify_layout = |client: &ShardClient, recorded: &Layout| {
@@ -117,7 +128,22 @@ pub(super) async fn establish_layout(
         );
         verify_layout(client, &client.run_step(creation).await?)?;
     }
-    Ok(states.into_iter().find_map(|state| state.layout.value).unwrap_or(configured).names)
+    Ok((states.into_iter().find_map(|state| state.layout.value).unwrap_or(configured).names, map))
+}
+
+/// Returns whether all existing objects of names are where a map with colocated names expects them. So an
+/// earlier cluster that has lost all of its identities and layouts keeps its map.
+async fn can_colocate_names(clients: &[ShardClient]) -> Result<bool, StartupError> {
+    let map = ShardMap { shard_count: clients.len(), are_names_colocated: true };
+    let checks = clients.iter().enumerate().map(|(index, client)| {
+        client.run_step(async move {
+            let list = |prefix| client.store.list_unverified(prefix, None, None);
+            let listings = try_join_all(NAME_OBJECT_PREFIXES.map(list)).await?;
+            let mut objects = listings.iter().flat_map(|listing| listing.iterate_found_objects());
+            Ok(objects.all(|object| map.get_shard_index(&object.key) == index))
+        })
+    });
+    Ok(!try_join_all(checks).await?.contains(&false))
 }
 
 /// Returns the frame version for the records that are missing. It is the newest that the cluster has

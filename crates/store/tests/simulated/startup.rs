@@ -1,5 +1,6 @@
 //! The start-up test, the recorded layout and the sharded key space.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +9,11 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::{join, join_all};
 use snapdisk_emulator::{FaultConfig, FaultyStore, MemoryStore};
+use snapdisk_format::VolumeId;
+use snapdisk_format::catalog::{IndexEntry, get_name_key};
+use snapdisk_format::envelope::Record;
+use snapdisk_format::export::get_export_record_key;
+use snapdisk_format::request::get_archived_request_key;
 use snapdisk_runtime::Runtime;
 use snapdisk_sim_runtime::Simulation;
 use snapdisk_store::{
@@ -127,6 +133,67 @@ fn throttling_of_all_keys_is_no_key_write_limit() {
             assert!(!has_key_write_limit(&runtime, &shard).await);
         }
         assert!(objects.list_objects("").is_empty());
+    });
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Version3Identity {
+    id: u64,
+}
+
+impl Record for Version3Identity {
+    const MAGIC: [u8; 4] = *b"SDSI";
+}
+
+/// A cluster that format version 3 has created hashes each partition, and a later one colocates the names.
+#[test]
+fn cluster_keeps_its_shard_map_even_without_its_identities_and_layouts() {
+    Simulation::run(1, async |simulation| {
+        let runtime = simulation.get_runtime();
+        for (version, expected_shard_count) in [(3, 4), (4, 1)] {
+            let shards = ["a", "b", "c", "d"].map(|name| create_shard(name, MemoryStore::new()));
+            for (id, shard) in (1..).zip(&shards).filter(|_| version == 3) {
+                let bytes = Version3Identity { id }.encode_with_version("store/identity", version);
+                shard.backend.put("store/identity", bytes, PutCondition::Always).await.unwrap();
+            }
+            let store = open_shards(&runtime, &shards.each_ref()).await.unwrap();
+            let mut keys = Vec::new();
+            let mut max_shard_count = 0;
+            for name in (0..100).map(|index| format!("v{index}")) {
+                let name_keys = [
+                    get_name_key(&name),
+                    IndexEntry { name: name.clone(), volume: VolumeId(1) }.get_key(),
+                    get_export_record_key(&name, None),
+                    get_archived_request_key(&name, 1),
+                ];
+                let indexes =
+                    BTreeSet::from(name_keys.each_ref().map(|it| store.get_shard_index(it)));
+                max_shard_count = indexes.len().max(max_shard_count);
+                keys.extend(name_keys);
+            }
+            assert_eq!(max_shard_count, expected_shard_count);
+            for key in &keys {
+                store.put(key, Bytes::new(), PutCondition::Always).await.unwrap();
+            }
+            for lost_keys in [
+                &[][..],
+                &["store/identity"],
+                &["store/layout"],
+                &["store/identity", "store/layout"],
+            ] {
+                let lost_keys = Vec::from_iter(lost_keys.iter().map(|&key| key.to_owned()));
+                for shard in &shards {
+                    shard.backend.delete(&lost_keys).await.unwrap();
+                }
+                let store = open_shards(&runtime, &shards.each_ref()).await.unwrap();
+                for key in &keys {
+                    assert!(
+                        store.get(key, None).await.is_ok(),
+                        "{key} after the loss of {lost_keys:?}"
+                    );
+                }
+            }
+        }
     });
 }
 

@@ -54,7 +54,7 @@ pub enum ReleaseKind {
 }
 
 impl Volume {
-    /// Applies `edit` to the manifest. Success proves that the result was stored under the lease.
+    /// Applies `edit` to the manifest. Success proves that the result was stored before any takeover.
     /// The update continues if the call is cancelled.
     pub async fn update_manifest<T: Send + 'static, E: Send + 'static>(
         &self,
@@ -149,7 +149,7 @@ impl Volume {
         self.0.context.runtime.spawn_detached(async move {
             let lease = volume.get_lease();
             let run = async {
-                let _lock = volume.0.manifest_lock.lock().await;
+                let lock = volume.0.manifest_lock.lock().await;
                 volume.0.state.read(State::check_not_ended)?;
                 let Manifest { version, last_write_loss, .. } = volume.get_manifest().value;
                 let result = operation(volume.clone()).await;
@@ -159,12 +159,15 @@ impl Volume {
                 if loss.has_ended_attachment && loss.get_id() != last_write_loss.get_id() {
                     volume.0.context.runtime.sleep(LOSS_REPLY_DELAY).await;
                 }
-                lease.wait_until_held().await?;
                 // Without a CAS, the result may rest on a replaced manifest.
-                if result.is_err() || volume.get_manifest().version == version {
-                    return volume.confirm_reply(Reply::ManifestLookup, result).await?;
+                if result.is_ok() && volume.get_manifest().version != version {
+                    volume.wait_unless_log_is_unavailable(lease.wait_until_held()).await?;
+                    return result;
                 }
-                result
+                // The wait can last for a whole outage of the log's shard, and must not block a release.
+                drop(lock);
+                lease.wait_until_held().await?;
+                volume.confirm_reply(Reply::ManifestLookup, result).await?
             };
             tokio::select! {
                 biased;
@@ -234,6 +237,22 @@ impl Volume {
         Ok(())
     }
 
+    /// See [`crate::Engine::set_log_unavailable`].
+    async fn wait_unless_log_is_unavailable<E>(
+        &self,
+        wait: impl Future<Output = Result<(), E>>,
+    ) -> Result<(), E> {
+        let unavailability = self.0.log.is_unavailable.wait_until(|it| *it);
+        tokio::select! {
+            biased;
+            result = wait => result,
+            () = unavailability => {
+                self.0.context.runtime.mark_coverage("manifest_commit_without_lease");
+                Ok(())
+            }
+        }
+    }
+
     pub(super) async fn run_paused<T>(
         &self,
         check: impl Fn(&State) -> Result<(), VolumeError>,
@@ -241,7 +260,7 @@ impl Volume {
     ) -> Result<T, VolumeError> {
         // A pause without the lease would only delay requests that could be applied meanwhile.
         // So would one whose checkpoint waits for evicted batches.
-        self.0.log.wait_for_outage_recovery().await?;
+        self.wait_unless_log_is_unavailable(self.0.log.wait_for_outage_recovery()).await?;
         self.0.state.update(|state| {
             state.check_not_ended()?;
             check(state).map(|()| state.pause_requests())
@@ -341,7 +360,7 @@ impl Volume {
     ) -> Result<Result<T, E>, VolumeError> {
         let context = &self.0.context;
         let (runtime, lease) = (&context.runtime, self.get_lease());
-        lease.wait_until_held().await?;
+        self.wait_unless_log_is_unavailable(lease.wait_until_held()).await?;
         let mut edited = next.clone();
         let output = edit(&mut edited);
         if output.is_ok() {

@@ -1,7 +1,9 @@
 //! The proof of ownership that each kind of reply needs.
 
-use snapdisk_log::ownership::Proof;
+use futures::future::BoxFuture;
+use snapdisk_log::ownership::{Proof, ReleaseProof};
 
+use super::state::State;
 use super::{Volume, VolumeError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,10 +37,28 @@ impl Reply {
     }
 }
 
+/// While the log's shard is down, no other proof completes. A connection could then not follow its volume,
+/// since it first needs the replies to the requests that preceded the release.
+impl ReleaseProof for Volume {
+    fn wait_for_release(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {
+            self.0.log.is_unavailable.wait_until(|it| *it).await;
+            let is_released =
+                |state: &State| matches!(state.check_not_ended(), Err(VolumeError::Released));
+            self.0.state.read_when(|state| is_released(state).then_some(())).await;
+            self.0.context.runtime.mark_coverage("reply_confirmed_by_release");
+        })
+    }
+}
+
 impl Volume {
     /// Returns `value` once it may be sent as a `reply`.
     pub async fn confirm_reply<T>(&self, reply: Reply, value: T) -> Result<T, VolumeError> {
         let ownership = self.0.log.get_ownership();
-        Ok(ownership.start_proof(reply.select_proof(), value).confirm().await?)
+        Ok(ownership
+            .start_proof(reply.select_proof(), value)
+            .accept_release(self)
+            .confirm()
+            .await?)
     }
 }

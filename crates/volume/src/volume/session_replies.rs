@@ -24,6 +24,7 @@ impl Session {
 
     /// Starts the proof that a `reply` with the content `value` needs.
     pub fn start_proof<T>(&self, reply: Reply, value: T) -> Unconfirmed<'_, T> {
-        self.volume.0.log.get_ownership().start_proof(self.select_proof(reply), value)
+        let ownership = self.volume.0.log.get_ownership();
+        ownership.start_proof(self.select_proof(reply), value).accept_release(&self.volume)
     }
 }

@@ -1,0 +1,142 @@
+//! The outage of one shard stalls only the volumes and the names that are on it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use snapdisk_api::{CreateSnapshotRequest, RequestId};
+use snapdisk_emulator::FaultConfig;
+use snapdisk_format::catalog::get_name_key;
+use snapdisk_format::keys::{get_log_state_key, get_manifest_key};
+use snapdisk_format::manifest::Manifest;
+use snapdisk_server::Server;
+
+use crate::gateway::start_loads;
+use crate::harness::*;
+
+const SHARD_COUNT: usize = 4;
+const VOLUME_COUNT: usize = 24;
+const OUTAGE_SECONDS: f64 = 12.0;
+const MAX_STALL: Duration = Duration::from_secs(8);
+
+fn get_volume_shard(cluster: &Cluster, manifest: &Manifest) -> usize {
+    cluster.store.get_shard_index(&get_manifest_key(manifest.id))
+}
+
+fn get_log_shard(cluster: &Cluster, manifest: &Manifest) -> usize {
+    cluster.store.get_shard_index(&get_log_state_key(manifest.get_owner_log().unwrap()))
+}
+
+/// Runs `scenario` for each shard, which it receives with the index of the server whose log is there. Those
+/// shards also hold the member list and the cluster record.
+fn run_for_each_shard(scenario: impl AsyncFn(&mut Cluster, usize)) {
+    for shard_index in 0..SHARD_COUNT {
+        println!("shard {shard_index}");
+        run_seed(
+            shard_index as u64,
+            SHARD_COUNT,
+            SHARD_COUNT,
+            |_| {},
+            async |cluster| {
+                let get_shard = |node: &Node| {
+                    let log = node.server.get_statistics().engine.log;
+                    cluster.store.get_shard_index(&get_log_state_key(log))
+                };
+                let index =
+                    cluster.nodes.iter().position(|it| get_shard(it) == shard_index).unwrap();
+                cluster.nodes.swap(0, index);
+                scenario(cluster, shard_index).await;
+            },
+        );
+    }
+}
+
+/// Odd shards hang, and even shards answer with errors.
+fn start_outage(cluster: &Cluster, shard_index: usize) {
+    let shard = &cluster.shards[shard_index];
+    let (hang_probability, is_unavailable) = [(0.0, true), (1.0, false)][shard_index % 2];
+    shard.set_config(FaultConfig { is_unavailable, hang_probability, ..shard.get_config() });
+}
+
+async fn check_stalls(cluster: &Cluster, shard_index: usize, loads: Vec<Load>) {
+    let read_manifest = async |index| cluster.read_manifest(&format!("v{index}")).await;
+    let manifests = join_all((0..VOLUME_COUNT).map(read_manifest)).await;
+    assert!(manifests.iter().all(|manifest| get_log_shard(cluster, manifest) == shard_index));
+    start_outage(cluster, shard_index);
+    cluster.sleep(OUTAGE_SECONDS).await;
+    cluster.set_shard_faults(FaultConfig::default());
+    cluster.sleep(2.0).await;
+    for (load, manifest) in loads.into_iter().zip(&manifests) {
+        let stall = load.finish().await.longest_stall;
+        println!("{}: {stall:?}", manifest.name);
+        let is_on_failed_shard = get_volume_shard(cluster, manifest) == shard_index;
+        assert!(is_on_failed_shard || stall < MAX_STALL, "{} stalled for {stall:?}", manifest.name);
+    }
+}
+
+#[test]
+fn gateways_continue_on_other_servers_while_the_shard_of_the_log_is_down() {
+    run_for_each_shard(async |cluster, shard_index| {
+        let (loads, _tasks): (_, Vec<_>) =
+            start_loads(cluster, VOLUME_COUNT).await.into_iter().unzip();
+        check_stalls(cluster, shard_index, loads).await;
+    });
+}
+
+#[test]
+fn plain_connections_continue_while_the_shard_of_the_log_is_down() {
+    run_for_each_shard(async |cluster, shard_index| {
+        let clients = cluster.connect_new_volumes(0, VOLUME_COUNT).await.into_iter();
+        let loads = clients.map(|client| Load::start(&cluster.runtime, client, 0)).collect();
+        cluster.sleep(1.0).await;
+        check_stalls(cluster, shard_index, loads).await;
+    });
+}
+
+#[test]
+fn creation_snapshot_and_connection_need_only_the_shard_of_the_name() {
+    run_for_each_shard(async |cluster, shard_index| {
+        let cluster = &*cluster;
+        start_outage(cluster, shard_index);
+        cluster.sleep(10.0).await;
+        let names = Vec::from_iter((0..VOLUME_COUNT).map(|index| format!("v{index}")));
+        let get_name_shard = |name: &String| cluster.store.get_shard_index(&get_name_key(name));
+        assert_eq!(BTreeSet::from_iter(names.iter().map(get_name_shard)).len(), SHARD_COUNT);
+        let use_name = async |name: &String| {
+            let manifest = cluster.create_volume(name).await;
+            let client = cluster.connect(0, &get_write_back_name(&manifest)).await;
+            client.write(0, create_block(1)).await.unwrap();
+            client.flush().await.unwrap();
+            let (name, request) =
+                (name.clone(), CreateSnapshotRequest { name: "first".to_owned() });
+            let request_id = RequestId(cluster.runtime.random_u64());
+            let create_snapshot = |server: Server| async move {
+                server.volumes.create_snapshot(request_id, &name, request).await
+            };
+            cluster.nodes[1].call(create_snapshot).await.unwrap();
+        };
+        let uses =
+            join_all(names.iter().filter(|it| get_name_shard(it) != shard_index).map(use_name));
+        cluster.runtime.timeout(Duration::from_secs(5), uses).await.unwrap();
+    });
+}
+
+#[test]
+fn new_volumes_are_spread_evenly_if_the_name_groups_are_not() {
+    const UNEVEN_SHARD_COUNT: usize = 12;
+    run_seed(
+        0,
+        1,
+        UNEVEN_SHARD_COUNT,
+        |_| {},
+        async |cluster| {
+            let create_volume = async |index| cluster.create_volume(&format!("v{index}")).await;
+            let mut counts = [0; UNEVEN_SHARD_COUNT];
+            for manifest in join_all((0..100 * UNEVEN_SHARD_COUNT).map(create_volume)).await {
+                counts[get_volume_shard(cluster, &manifest)] += 1;
+            }
+            // A shard with two name groups would otherwise have 150.
+            assert!(counts.iter().all(|count| (80..=120).contains(count)), "{counts:?}");
+        },
+    );
+}
