@@ -19,6 +19,7 @@ and throttling counts as an answer, so a server's own load does not fail it.
 **Cost.** Three requests every 2 s while a request keeps failing. It needs format version 3.
 
 **Open.** A volume that cannot be moved stays, since [giving up the lease lost writes](owner-fenced-itself.md).
-`volume_leaves_an_owner_that_cannot_reach_its_shard` is expected to fail.
+`volume_leaves_an_owner_that_cannot_reach_its_shard` is expected to fail. A fix that keeps the writes would relay the requests for that shard's volumes
+through the peer whose probe succeeded, as one more duplicate of each attempt. A call holds at most 1 MiB, so the peer would have to fetch a segment's body.
 
 The simulator has no mutation for it: one that ignores the result of the peer's probe survived seeds 0 to 599.

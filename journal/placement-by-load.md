@@ -45,6 +45,16 @@ In virtual time (`fleet/rebalancing.rs` of the cluster tests), with a store late
 | Two of six servers with 40 volumes each are killed, and return | 37 to 45 volumes each after 30 s, with 78 moves |
 | A rolling restart of those six | 37 to 45 volumes each after 30 s |
 
+With real processes, a debug build and a saturated machine, so that no latency is comparable. Each is one run:
+
+| Scenario | Result |
+|---|---|
+| One of six servers stops for 300 of 1,000 ms | All 12 volumes left, but only after about 22 s. The server measured stalls of 26%. The others stalled too, which probably raised the limit of four times their median above that. |
+| Two of six servers are killed, and return after 12 s | 37 to 43 volumes each after about 41 s, and 25 to 54 after 31 s. Each source reported stalls of 10 to 50%, and none moved volumes for that reason. |
+| One of four servers has all 40 busy volumes | It started a batch of 8 `Busy` moves. The run was ended before it had a result. |
+
+So the goals of 15 s and 30 s are met only in virtual time. A limit of 8% plus twice the median should react sooner among noisy servers, but was not tested.
+
 ## Limits
 
 - A server whose log entries are slow, but not its renewals, shows nothing once it is empty. It receives volumes again after a minute, and loses them 30 s later.
