@@ -51,6 +51,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Replicated volumes are unavailable until a stopped server returns. `snapdisk status` names it."
+      - alert: SnapdiskVolumesAwaitPeer
+        expr: increase(snapdisk_events_total{event="fence_awaited"}[1m]) > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Volumes are unavailable until a peer of their failed server answers. `snapdisk status` names the peers."
       - alert: SnapdiskCheckpointFailing
         expr: increase(snapdisk_events_total{event="volume_background_operation_failed"}[5m]) > 0
         for: 15m

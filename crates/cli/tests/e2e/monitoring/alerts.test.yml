@@ -48,6 +48,8 @@ tests:
       - { series: 'snapdisk_replica_disk_capacity_bytes{instance="healthy"}', values: "100x240" }
       - { series: 'snapdisk_events_total{instance="failing", event="replica_awaited"}', values: "0+9x240" }
       - { series: 'snapdisk_events_total{instance="healthy", event="replica_awaited"}', values: "0 3x240" }
+      - { series: 'snapdisk_events_total{instance="failing", event="fence_awaited"}', values: "0+9x240" }
+      - { series: 'snapdisk_events_total{instance="healthy", event="fence_awaited"}', values: "0 3x240" }
       - { series: 'snapdisk_gateway_up{instance="failing"}', values: "1 0x240" }
       - { series: 'snapdisk_gateway_up{instance="healthy"}', values: "1 0 1x240" }
       - { series: 'snapdisk_gateway_current_stall_seconds{instance="failing"}', values: "0 60x240" }
@@ -73,6 +75,7 @@ tests:
           - { labels: '{instance="failing", alertname="SnapdiskWritesNotInStore"}', value: 1 }
           - { labels: '{instance="failing", alertname="SnapdiskReplicaDiskFull"}', value: 1 }
           - { labels: '{instance="failing", alertname="SnapdiskVolumesAwaitReplica"}', value: 1 }
+          - { labels: '{instance="failing", alertname="SnapdiskVolumesAwaitPeer"}', value: 1 }
           - { labels: '{instance="failing", alertname="SnapdiskGatewayDown"}', value: 1 }
           - { labels: '{instance="failing", alertname="SnapdiskGatewayStalled"}', value: 1 }
           - { labels: '{instance="failing", alertname="SnapdiskGatewayCertificateExpiring"}', value: 1 }
