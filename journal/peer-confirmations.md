@@ -40,6 +40,43 @@ the wrong order.
 | An isolated owner | It keeps its old set, and uses the store, while the log of a silent member is open. | Shrinking to its own domain, whose loss would then need an operator. |
 | The forced deletion of an unreadable manifest | It needs no fence. It does not tell a live owner either, so a fence would add no promise. | Fencing every closed log, which could block the last resort. |
 
+## Measurements
+
+These are rough. The build had `opt-level = 1`, and the machine had a load of about 100 on 32 cores, so every tail includes waits for a processor. The owner had
+2 cores, its three peers shared 2, and the store had 50 ms of latency. The three settings of one binary alternated three times.
+`confirmation = "store"` is the earlier behaviour.
+
+| | `store` | Three peers | Two peers |
+|---|---|---|---|
+| `random-read --depth 1`: p50, ms | 59, 52, 52 | 0.81, 0.66, 0.43 | 0.41, 0.32, 0.32 |
+| p99, ms | 82, 87, 144 | 18, 12, 20 | 20, 8, 5 |
+| `reference --volumes 20 --connections 1`: commit p50, ms | 168, 159, 136 | 101, 81, 82 | 79, 73, 83 |
+| Commit p99, ms | 260, 260, 219 | 225, 250, 195 | 139, 105, 147 |
+| Read p50, ms | 81, 78, 67 | 20, 7, 8 | 6, 4, 9 |
+| GETs a second of all four servers | 73, 74, 79 | 52, 40, 40 | 36, 33, 41 |
+| PUTs a second of all four servers | 100, 99, 101 | 99, 100, 103 | 101, 99, 100 |
+| The owner's cores | 0.44, 0.33, 0.33 | 0.39, 0.44, 0.46 | 0.42, 0.42, 0.45 |
+| Each peer's cores | 0.02 | 0.04 to 0.07 | 0.06 to 0.08 |
+
+These runs miss the goals of 0.3 ms for an idle read, 2 ms for the read p99 under load, and 80 ms for the commit p99. They cannot show whether an idle machine meets them.
+A round waits for the slowest peer, so two peers were faster, especially since two of the three shared a core.
+
+Three peers are still the default. If 15 random servers of 150 are lost, some set is wholly silent with a probability of about 1% with three peers, and
+12% with two. That costs an operator's action. `confirming_peers` selects another number.
+
+## Mutations
+
+One of the seeds 0..163 detects each of the ten mutations in `peer-sets.toml`. These four survived the seeds 0..400, and are not in that table:
+
+| Mutation | Probable reason |
+|---|---|
+| The peers confirm a plain reader of an attached volume | It needs a rare round that pauses the whole set. It also survived the seeds up to 800. |
+| An unfenced log is reclaimed although a manifest has its mark | The rounds are shorter than the new owner's checkpoint interval, so the replay retains the log. |
+| An owner that answers `FenceLog` does not fence itself | `ReportClosedLog` has the same effect. |
+| The stored set lacks its peers | The round pauses the stored members, so a real peer stays reachable and is fenced. |
+
+No mutation covers the retirement of a set, a set without peers, or an edit of an ownerless volume. The model has variants for the first two.
+
 ## Abandoned writes
 
 The store's confirmation was also a clock check. If a pause stops the clocks of an owner and all of its peers, only the store's
