@@ -44,6 +44,7 @@ pub(crate) struct AbandonedWriteFilter {
     state: Mutex<FilterState>,
     chunk_storage: ChunkStorage,
     pub is_single_writer: bool,
+    skip_overwrite_waits: bool,
 }
 
 #[derive(Default)]
@@ -82,12 +83,14 @@ impl AbandonedWriteFilter {
         runtime: Runtime,
         create_spill_file: Option<SpillFileFactory>,
         is_single_writer: bool,
+        skip_overwrite_waits: bool,
     ) -> Arc<Self> {
         Arc::new(Self {
             runtime,
             state: Mutex::default(),
             chunk_storage: ChunkStorage::new(create_spill_file),
             is_single_writer,
+            skip_overwrite_waits,
         })
     }
 
@@ -234,7 +237,9 @@ impl WriteGuard {
         range: &Range<u64>,
         is_peer_closed: &PeerCloseProbe,
     ) -> io::Result<bool> {
-        if !self.filter.state.lock().order.get_socket(self.id).take_rewritten_ranges(range) {
+        if self.filter.skip_overwrite_waits
+            || !self.filter.state.lock().order.get_socket(self.id).take_rewritten_ranges(range)
+        {
             return Ok(false);
         }
         // Other connections wait meanwhile, since overtaking this one could close it.

@@ -183,6 +183,7 @@ impl NbdGateway {
             runtime.clone(),
             create_spill_file,
             self.gateway.is_single_writer(),
+            self.get_config().skip_overwrite_waits,
         );
         SocketServer { filter, runtime, device, names }
     }
@@ -192,7 +193,7 @@ impl NbdGateway {
         let (runtime, device) = (self.runtime.clone(), self.device.clone());
         self.runtime.spawn(async move {
             // A kernel device has one connection, so it meets the single-writer rule without a check.
-            let guard = AbandonedWriteFilter::new(runtime.clone(), None, false)
+            let guard = AbandonedWriteFilter::new(runtime.clone(), None, false, false)
                 .create_guard(connection.count_unread_bytes.clone(), 0);
             let connection = guard.monitor_connection(connection);
             let transmission = ServerTransmission::new(connection, Features::default());

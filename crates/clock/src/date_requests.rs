@@ -1,5 +1,5 @@
 //! Lets writes wait for a new `Date` of the store. Only that reveals a pause that has stopped the clocks
-//! of all members of a replica set.
+//! of all members of a replica set. A write that others may overwrite prefetches such a date.
 
 use std::time::Duration;
 
@@ -8,7 +8,8 @@ use snapdisk_runtime::{Instant, Runtime, Watch};
 /// A GET that takes longer counts as a store outage.
 const DATE_TIMEOUT: Duration = Duration::from_millis(400);
 
-/// All connections of a server share one GET at a time.
+/// All waiting writes of a server share one GET at a time. Prefetches are separate, so that one which
+/// a pause has delayed does not count as a store outage.
 pub struct DateRequests {
     runtime: Runtime,
     state: Watch<State>,
@@ -20,6 +21,7 @@ struct State {
     checked_at: Instant,
     /// When the GET in flight was requested. It is retried for the whole of a store outage.
     requested_at: Option<Instant>,
+    is_prefetch_due: bool,
 }
 
 impl DateRequests {
@@ -50,6 +52,29 @@ impl DateRequests {
 
     /// Records the success of a GET that was sent at `sent_at`.
     pub fn record_response(&self, sent_at: Instant) {
-        self.state.update(|state| *state = State { checked_at: sent_at, requested_at: None });
+        self.record_prefetch_response(sent_at);
+        self.state.update(|state| state.requested_at = None);
+    }
+
+    /// Requests a date from after this call, without waiting for it.
+    pub fn request_prefetch(&self) {
+        if !std::mem::replace(&mut self.state.lock().is_prefetch_due, true) {
+            self.state.update(|_| ());
+        }
+    }
+
+    /// Returns once a prefetch is due. The caller calls [`Self::start_prefetch`], and sends a GET.
+    pub async fn wait_for_prefetch_request(&self) {
+        self.state.wait_until(|state| state.is_prefetch_due).await;
+    }
+
+    /// Returns the time for [`Self::record_prefetch_response`].
+    pub fn start_prefetch(&self) -> Instant {
+        self.state.lock().is_prefetch_due = false;
+        self.runtime.now()
+    }
+
+    pub fn record_prefetch_response(&self, sent_at: Instant) {
+        self.state.update(|state| state.checked_at = state.checked_at.max(sent_at));
     }
 }

@@ -72,6 +72,11 @@ pub struct GatewayConfig {
     /// While requests arrive at shorter intervals than this, the gateway polls instead of sleeping.
     /// It stops while other threads need its CPU. See `journal/gateway-throughput.md`.
     pub busy_poll_duration: Duration,
+    /// A write to the socket that replaces another connection's data does not wait for a proxy's close.
+    /// That saves 100 ms in the commit p99 of a lightly used volume with several connections. It is off
+    /// because a stalled proxy can then replace saved data. Turn it on if all clients connect directly.
+    /// See `journal/waits-of-several-connections.md`.
+    pub skip_overwrite_waits: bool,
 }
 
 impl GatewayConfig {
@@ -97,6 +102,7 @@ impl GatewayConfig {
             attach_timeout: Duration::from_secs(30),
             heartbeat_timeout: Duration::from_millis(500),
             call_timeout: Duration::from_secs(10),
+            skip_overwrite_waits: false,
             busy_poll_duration: Self::DEFAULT_BUSY_POLL_DURATION,
         }
     }

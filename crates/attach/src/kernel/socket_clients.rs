@@ -47,7 +47,7 @@ impl SocketClients {
         inherited: &mut [(OwnedFd, Negotiation)],
         resume: impl Future<Output = T>,
     ) -> T {
-        let filter = AbandonedWriteFilter::new(create_runtime(), None, false);
+        let filter = AbandonedWriteFilter::new(create_runtime(), None, false, false);
         let restore_guard = |(socket, negotiation): &(OwnedFd, Negotiation)| {
             let probe = create_unread_bytes_probe(Arc::new(socket.try_clone().ok()?));
             Some(filter.restore_guard(probe, negotiation.guard.clone()?))

@@ -77,6 +77,10 @@ pub struct Arguments {
         default_value_t = GatewayConfig::DEFAULT_BUSY_POLL_DURATION.into()
     )]
     busy_poll: humantime::Duration,
+    /// Do not wait for a proxy's close before a write replaces another connection's data; unsafe
+    /// unless all clients connect to the socket directly
+    #[arg(long, requires = "socket")]
+    skip_overwrite_waits: bool,
     /// Retain writes only in this process, so that it can neither resume nor reload
     // It saves one copy of each write, which gained no throughput, and a crash then fails the mount.
     // Use it without a tmpfs, or to measure that copy. See `journal/gateway-resume.md`.
@@ -103,6 +107,7 @@ impl Arguments {
             stall_timeout: self.stall_timeout.into(),
             write_buffer_bytes: self.write_buffer,
             busy_poll_duration: self.busy_poll.into(),
+            skip_overwrite_waits: self.skip_overwrite_waits,
             is_resumable: !self.no_resume,
             records: self.records.to_record_directory(),
             state: self.state.to_state_root(),

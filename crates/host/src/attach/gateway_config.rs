@@ -34,6 +34,7 @@ pub fn create_config(options: &AttachOptions, mut servers: Vec<String>) -> Gatew
             options.is_forced,
         ),
         history: Some(Arc::new(options.records.get_history())),
+        skip_overwrite_waits: options.skip_overwrite_waits,
         busy_poll_duration: options.busy_poll_duration,
         write_buffer_bytes: options.write_buffer_bytes,
         stall_timeout: options.stall_timeout,

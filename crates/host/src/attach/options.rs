@@ -31,6 +31,7 @@ pub struct AttachOptions {
     pub stall_timeout: Duration,
     pub write_buffer_bytes: u32,
     pub busy_poll_duration: Duration,
+    pub skip_overwrite_waits: bool,
     pub cluster: ClusterAccess,
     pub host: HostIdentity,
     pub records: RecordDirectory,

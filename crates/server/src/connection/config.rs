@@ -22,6 +22,11 @@ pub struct ConnectionConfig {
     pub stall_limit: Duration,
     /// The period at which a forwarder checks that the owner still serves the volume.
     pub heartbeat_interval: Duration,
+    /// A write that replaces another connection's data waits neither for the store's date nor for a
+    /// proxy's close. That gives several connections the commit p99 of one. It is off because an
+    /// abandoned write can then replace a saved one. Turn it on if no client uses a proxy, and no pause
+    /// can stop the clocks of a whole replica set. See `journal/waits-of-several-connections.md`.
+    pub skip_overwrite_waits: bool,
 }
 
 impl ConnectionConfig {
@@ -45,6 +50,7 @@ impl Default for ConnectionConfig {
             forwarding_budget_bytes: 64 << 20,
             stall_limit: Duration::from_secs(2),
             heartbeat_interval: Duration::from_millis(250),
+            skip_overwrite_waits: false,
         }
     }
 }

@@ -3,6 +3,7 @@
 
 mod arrival_order;
 mod gateway_socket;
+mod overwrite_waits;
 
 use std::time::Duration;
 

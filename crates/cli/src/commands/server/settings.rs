@@ -129,6 +129,10 @@ pub struct Settings {
     /// Ignored, since peers confirm replies without a clock
     #[arg(long, value_name = "BOOL", help_heading = "Tuning")]
     pub trust_clock: Option<bool>,
+    /// Whether overwrites through other connections skip their waits; unsafe behind a proxy, or if a
+    /// pause can stop the clocks of a whole replica set [default: false]
+    #[arg(long, value_name = "BOOL", help_heading = "Tuning")]
+    pub skip_overwrite_waits: Option<bool>,
     /// The limit on NBD, gateway and forwarded connections [default: 4096]
     #[arg(long, value_name = "COUNT", help_heading = "Tuning")]
     pub max_connections: Option<usize>,
@@ -254,6 +258,7 @@ impl Settings {
         self.apply_sizes(&mut config)?;
         self.apply_durations(&mut config)?;
         self.apply_maintenance(&mut config)?;
+        config.connections.skip_overwrite_waits = self.skip_overwrite_waits.unwrap_or_default();
         let ServerConfig { engine, object_cache, store, cluster, .. } = &mut config;
         engine.commit_mode = self.commit_mode.unwrap_or(engine.commit_mode);
         object_cache.is_compression_enabled =

@@ -77,6 +77,7 @@ async fn start_attachment(cluster: &Cluster, name: &str) -> RunningAttachment {
         servers: vec![cluster.servers[0].nbd_address.clone()],
         stall_timeout: GatewayConfig::DEFAULT_STALL_TIMEOUT,
         write_buffer_bytes: 16 << 20,
+        skip_overwrite_waits: false,
         busy_poll_duration: GatewayConfig::DEFAULT_BUSY_POLL_DURATION,
         cluster: ClusterAccess::new(Vec::new(), HANG_TIMEOUT, None),
         host: HostIdentity::read_current(None),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::{join_all, ready};
-use futures::stream::FuturesUnordered;
+use futures::stream::{FuturesUnordered, unfold};
 use serde::{Deserialize, Serialize};
 use snapdisk_api::ApiError;
 use snapdisk_clock::{PEER_COUNT, PeerClock, PeerClockSample};
@@ -24,6 +24,11 @@ const SHORT_INTERVAL: Duration = Duration::from_millis(250);
 const LONG_INTERVAL: Duration = Duration::from_secs(2);
 /// After this time without a date of the store, a peer's clock can complete a clock check.
 const STORE_DATE_TIMEOUT: Duration = Duration::from_millis(250);
+/// A prefetch waits this long, so that it also covers the other writes of a commit.
+const PREFETCH_DELAY: Duration = Duration::from_millis(1);
+/// With that delay, it limits a server to 50 prefetches a second.
+const PREFETCH_INTERVAL: Duration = Duration::from_millis(19);
+const MAX_CONCURRENT_PREFETCH_COUNT: usize = 8;
 
 /// Returns the time of the recipient's monotonic clock.
 #[derive(Serialize, Deserialize)]
@@ -99,18 +104,43 @@ impl ClockProbes {
         Some(clock_monitor.record_peer_sample(index, peer, sample, lease_duration))
     }
 
-    /// Sends a GET whenever a write waits for the store's date. Never returns.
+    /// Sends the GETs that [`snapdisk_clock::DateRequests`] needs. Never returns.
     pub async fn fetch_dates(self: Arc<Self>) {
-        let Node { runtime, store, clock_monitor, config, .. } = &*self.node;
+        futures::join!(self.fetch_awaited_dates(), self.prefetch_dates());
+    }
+
+    async fn fetch_awaited_dates(&self) {
+        let Node { runtime, clock_monitor, config, .. } = &*self.node;
         loop {
             clock_monitor.date_requests.wait_for_request().await;
-            let key = get_log_state_key(self.node.get_latest_engine().get_incarnation().log);
             let sent_at = runtime.now();
-            match store.get(&key).await {
-                Ok(_) => clock_monitor.date_requests.record_response(sent_at),
+            match self.fetch_date().await {
+                Ok(()) => clock_monitor.date_requests.record_response(sent_at),
                 Err(_) => runtime.sleep(config.monitor_interval).await,
             }
         }
+    }
+
+    async fn prefetch_dates(&self) {
+        let (runtime, requests) = (&self.node.runtime, &self.node.clock_monitor.date_requests);
+        let start_times = unfold((), |()| async move {
+            runtime.sleep(PREFETCH_INTERVAL).await;
+            requests.wait_for_prefetch_request().await;
+            runtime.sleep(PREFETCH_DELAY).await;
+            Some((requests.start_prefetch(), ()))
+        });
+        let prefetch_date = |sent_at| async move {
+            if self.fetch_date().await.is_ok() {
+                requests.record_prefetch_response(sent_at);
+            }
+        };
+        start_times.for_each_concurrent(MAX_CONCURRENT_PREFETCH_COUNT, prefetch_date).await;
+    }
+
+    /// The shard of this server's log has a recent date, from a lease renewal, to compare with.
+    async fn fetch_date(&self) -> Result<(), StoreError> {
+        let key = get_log_state_key(self.node.get_latest_engine().get_incarnation().log);
+        self.node.store.get(&key).await.map(drop)
     }
 
     /// Waits for a date of the shard of this server's `log`, which is the one with a recent date to

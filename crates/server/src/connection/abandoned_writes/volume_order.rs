@@ -76,6 +76,10 @@ impl WaitState {
         holds.any(|held| !held.is_waiting_for_date && is_overlap(&held.range, range))
     }
 
+    pub fn has_several_writers(&self) -> bool {
+        self.writers.len() > 1
+    }
+
     pub fn invalidate_backlog_check(&mut self) {
         self.backlog_free_until = Instant::default();
     }

@@ -91,7 +91,8 @@ impl AbandonedWriteFilter {
             connection,
             monitor,
             client: forwarder.map(ForwardedClient::new),
-            needs_store_dates: manifest.epoch_durability == Durability::Replicated,
+            needs_store_dates: !self.config.skip_overwrite_waits
+                && manifest.epoch_durability == Durability::Replicated,
             writer: OnceLock::new(),
             opened_at,
             start_time: Instant::default(),
@@ -367,6 +368,7 @@ impl WriteGuard {
         }
         Some(silence.end + PROXY_CLOSE_DELAY).filter(|&deadline| {
             now < deadline
+                && !self.filter.config.skip_overwrite_waits
                 && !silence.is_empty()
                 && self.has_conflict(&self.order.history.lock(), range, silence.start + stall_limit)
         })
@@ -471,6 +473,9 @@ impl WriteGuard {
             }
         };
         export.count_write(write.get_payload_length());
+        if self.needs_store_dates && self.order.waits.lock().has_several_writers() {
+            self.filter.clock_monitor.date_requests.request_prefetch();
+        }
         if self.has_become_sole_writer(pending.resend_time) {
             session.mark_as_sole_writer(sequence);
         }
