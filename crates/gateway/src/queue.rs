@@ -3,7 +3,7 @@
 //! Writes are numbered from 1 and retained until they are durable, so `writes` always holds the
 //! numbers `durable + 1 ..= last`. The invariants are:
 //!
-//! - A write completes once the ring has it or an owner has applied it, and a flush only after every write
+//! - A write completes only after an owner has applied it, and a flush only after every write
 //!   that arrived before it is durable.
 //! - A link starts only if the owner's writes have this gateway's hash. The owner then ends all
 //!   earlier links, so each write that it reports on this link is one of this gateway.
@@ -58,8 +58,6 @@ struct PendingQuery<C> {
     query: Query,
     /// The last write that arrived before it.
     write_number: u64,
-    /// The last write that may have completed before it. It must not overtake that one.
-    completed_number: u64,
     completion: C,
     arrival: Tick,
 }
@@ -178,7 +176,7 @@ impl<C: Completion> RequestQueue<C> {
         }
         self.unflushed_bytes += write.permit.num_permits();
         let is_fua = write.is_fua;
-        let (mut write_completion, flush_completion) =
+        let (write_completion, flush_completion) =
             if is_fua { (None, Some(completion)) } else { (Some(completion), None) };
         let arrival = self.tick;
         // Before it is sent, so that no later process gives its number to another write.
@@ -190,15 +188,6 @@ impl<C: Completion> RequestQueue<C> {
                 write.payload = Bytes::new();
             }
             self.duplicated_bytes += write.payload.len();
-        }
-        // The ring has this write and all earlier ones, so a resume or a replay sends it.
-        if let Some(ring) =
-            self.ring.as_mut().filter(|it| it.get_first_unrecorded_number().is_none())
-            && write_completion.is_some()
-        {
-            self.applied_number = number;
-            ring.record_applied_number(number);
-            complete_request(write_completion.take());
         }
         self.writes.push_back(RetainedWrite {
             write,
@@ -224,8 +213,7 @@ impl<C: Completion> RequestQueue<C> {
             return completion.complete(Err(BlockError::Io));
         }
         let write_number = self.get_last_write_number();
-        let (completed_number, arrival) = (self.applied_number, self.tick);
-        let pending = PendingQuery { query, write_number, completed_number, completion, arrival };
+        let pending = PendingQuery { query, write_number, completion, arrival: self.tick };
         self.queries.insert(self.next_query, pending);
         self.next_query += 1;
     }
@@ -292,7 +280,6 @@ impl<C: Completion> RequestQueue<C> {
         } else if self.cursor.replay_end.is_none()
             && let Some((&id, pending)) = self.queries.range(self.cursor.next_query..).next()
             && let is_overtaking = pending.write_number > self.cursor.write_number
-            && pending.completed_number <= self.cursor.write_number
             && (!is_overtaking || self.cursor.overtaking_bytes < MAX_OVERTAKING_BYTES)
         {
             if is_overtaking {
