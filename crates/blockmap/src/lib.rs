@@ -5,4 +5,5 @@ pub mod events;
 pub mod map;
 pub mod object_cache;
 pub mod open_snapshots;
+mod read_rate;
 pub mod reader;

@@ -99,6 +99,11 @@ impl DiskCache {
         None
     }
 
+    /// Keeps `location` for one more turn of the segment ring. A log entry is dead by then.
+    pub(super) fn record_read(&self, location: Location) {
+        self.segment_ring.iter().for_each(|ring| ring.record_read(location));
+    }
+
     pub(super) fn invalidate_location(&self, location: Location) {
         if let Some(ring) = self.get_ring(location) {
             ring.invalidate_location(location);

@@ -1,4 +1,7 @@
 //! One ring of the disk cache: its index, its write queue and its writer.
+//!
+//! The writer overwrites the oldest extents. It first copies their chunks that were read since they
+//! were written to the ring's head, so data that nobody reads evicts no data that is in use.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -13,6 +16,7 @@ use tokio::sync::Notify;
 use super::disk_layout::{DirectoryEntry, ENTRY_LENGTH, RingLayout};
 use super::extent::{Extent, ExtentQueue};
 use super::memory::get_weight;
+use super::read_chunks::ReadChunks;
 use super::statistics::Counters;
 
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -24,6 +28,9 @@ const BUSY_QUEUE_DIVISOR: u64 = 4;
 const MAX_BURST_DURATION: Duration = Duration::from_millis(100);
 /// Shorter extents are concatenated into one write.
 const MAX_CONCATENATED_BYTES: u64 = 256 << 10;
+/// Bounds the memory of the chunks that wait for their copy. One write evicts less, unless the
+/// directory is full of much shorter extents.
+const MAX_RETAINED_BYTES: usize = 64 << 20;
 
 #[derive(Clone)]
 pub(super) struct DiskContext {
@@ -52,26 +59,43 @@ impl WriteQueue {
     }
 }
 
+struct StoredExtent {
+    /// In the data area.
+    position: u64,
+    read_chunks: ReadChunks,
+}
+
+impl StoredExtent {
+    fn new(position: u64) -> Self {
+        Self { position, read_chunks: ReadChunks::default() }
+    }
+}
+
 struct RingState {
     layout: RingLayout,
-    /// The values are positions in the data area.
-    index: RwLock<ExtentQueue<u64>>,
+    index: RwLock<ExtentQueue<StoredExtent>>,
     queue: Mutex<WriteQueue>,
     has_queued_extent: Notify,
     has_dequeued_extent: Notify,
 }
 
 impl RingState {
-    /// Evicts what an entry that ends at `end_position` overwrites.
-    fn evict_overwritten(&self, end_position: u64) {
-        let mut index = self.index.write();
-        while index.get_entry_count() as u64 > self.layout.entry_count
-            || index
-                .get_oldest()
-                .is_some_and(|start| start + self.layout.data_length < end_position)
+    /// Evicts what `entry_count` further entries that end at `end_position` overwrite. Returns the
+    /// parts of it that have been read.
+    fn evict_overwritten(&self, end_position: u64, entry_count: usize) -> Vec<DiskAddress> {
+        let (mut index, mut read_parts) = (self.index.write(), Vec::new());
+        while let Some((extent, oldest)) = index.get_oldest()
+            && ((index.get_entry_count() + entry_count) as u64 > self.layout.entry_count
+                || oldest.position + self.layout.data_length < end_position)
         {
+            let file_offset = self.layout.get_data_offset(oldest.position);
+            read_parts.extend(oldest.read_chunks.list_read_parts(*extent).map(|part| {
+                let file_offset = file_offset + u64::from(part.offset - extent.offset);
+                DiskAddress { extent: part, file_offset }
+            }));
             index.pop_oldest();
         }
+        read_parts
     }
 }
 
@@ -94,8 +118,9 @@ impl Ring {
         let state =
             Arc::new(RingState { layout, index, queue, has_queued_extent, has_dequeued_extent });
         let runtime = context.runtime.clone();
+        let (next_sequence, next_position, retained) = Default::default();
         let mut writer =
-            RingWriter { context, state: state.clone(), next_sequence: 0, next_position: 0 };
+            RingWriter { context, state: state.clone(), next_sequence, next_position, retained };
         writer.recover_index().await;
         let queue_capacity = memory_capacity.max(MIN_QUEUE_BYTES);
         Self { state, queue_capacity, _writer: runtime.spawn_background(writer.run()) }
@@ -143,8 +168,15 @@ impl Ring {
 
     pub(super) fn find_address(&self, location: Location) -> Option<DiskAddress> {
         let index = self.state.index.read();
-        let (extent, &position) = index.find_extent(location)?;
+        let (extent, &StoredExtent { position, .. }) = index.find_extent(location)?;
         Some(DiskAddress { extent, file_offset: self.state.layout.get_data_offset(position) })
+    }
+
+    /// Keeps `location` for one more turn of the ring.
+    pub(super) fn record_read(&self, location: Location) {
+        if let Some((extent, stored)) = self.state.index.read().find_extent(location) {
+            stored.read_chunks.record_read(extent, location);
+        }
     }
 
     pub(super) fn invalidate_location(&self, location: Location) {
@@ -157,6 +189,8 @@ struct RingWriter {
     state: Arc<RingState>,
     next_sequence: u64,
     next_position: u64,
+    /// The evicted chunks that had been read. They are written before the queued extents.
+    retained: VecDeque<Extent>,
 }
 
 impl RingWriter {
@@ -187,16 +221,22 @@ impl RingWriter {
                 self.next_position = entry.position + u64::from(entry.extent.length);
                 // The bucket may have been restored or replaced since the entry was written.
                 if entry.extent.object.is_unique_across_copies() {
-                    self.state.index.write().push_extent(entry.extent, entry.position);
+                    self.state
+                        .index
+                        .write()
+                        .push_extent(entry.extent, StoredExtent::new(entry.position));
                 }
-                self.state.evict_overwritten(self.next_position);
+                self.state.evict_overwritten(self.next_position, 0);
             }
         }
     }
 
     async fn run(mut self) {
         loop {
-            let extents = self.take_contiguous_extents();
+            let extents = match self.retained.pop_front() {
+                Some(extent) => vec![extent],
+                None => self.take_contiguous_extents(),
+            };
             self.state.has_dequeued_extent.notify_waiters();
             match extents.is_empty() {
                 true => self.state.has_queued_extent.notified().await,
@@ -220,8 +260,22 @@ impl RingWriter {
         (0..count).map_while(|_| queue.pop_oldest()).collect()
     }
 
+    async fn retain_parts(&mut self, parts: Vec<DiskAddress>) {
+        let mut retained_bytes: usize = self.retained.iter().map(|it| it.bytes.len()).sum();
+        for DiskAddress { extent: location, file_offset } in parts {
+            retained_bytes += location.length as usize;
+            if retained_bytes <= MAX_RETAINED_BYTES
+                && let Ok(bytes) =
+                    self.context.disk.read_at(file_offset, location.length as usize).await
+            {
+                self.retained.push_back(Extent { location, bytes });
+            }
+        }
+    }
+
     async fn write_extents(&mut self, queued: &[Extent]) {
-        let RingState { layout, index, .. } = &*self.state;
+        let state = self.state.clone();
+        let RingState { layout, index, .. } = &*state;
         let data: Bytes = match queued {
             [extent] => extent.bytes.clone(),
             _ => queued.iter().map(|extent| &*extent.bytes).collect::<Vec<_>>().concat().into(),
@@ -229,7 +283,7 @@ impl RingWriter {
         let length = data.len();
         let mut position = layout.align_position(self.next_position, length as u64);
         self.next_position = position + length as u64;
-        self.state.evict_overwritten(self.next_position);
+        self.retain_parts(state.evict_overwritten(self.next_position, queued.len())).await;
         if self.context.disk.write_at(layout.get_data_offset(position), data).await.is_err() {
             self.context.runtime.mark_coverage("disk_cache_write_failed");
             self.context.counters.disk_dropped_bytes.add(length);
@@ -240,11 +294,10 @@ impl RingWriter {
         for Extent { location: extent, bytes } in queued {
             let entry = DirectoryEntry { sequence: self.next_sequence, position, extent: *extent };
             layout.append_entry(&entry, &mut directory);
-            index.write().push_extent(*extent, position);
+            index.write().push_extent(*extent, StoredExtent::new(position));
             self.next_sequence += 1;
             position += bytes.len() as u64;
         }
-        self.state.evict_overwritten(self.next_position);
         if self.context.disk.write_at(directory_offset, directory.into()).await.is_err() {
             self.context.runtime.mark_coverage("disk_cache_write_failed");
         }

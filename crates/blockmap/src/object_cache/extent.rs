@@ -130,8 +130,8 @@ impl<V> ExtentQueue<V> {
         self.entries.push_back((extent, value));
     }
 
-    pub(super) fn get_oldest(&self) -> Option<&V> {
-        self.entries.front().map(|entry| &entry.1)
+    pub(super) fn get_oldest(&self) -> Option<&(Location, V)> {
+        self.entries.front()
     }
 
     pub(super) fn pop_oldest(&mut self) -> Option<V> {

@@ -16,6 +16,7 @@ pub(crate) mod fixture;
 mod memory;
 mod prefetch;
 mod read;
+mod read_chunks;
 mod statistics;
 #[cfg(test)]
 mod tests;
@@ -28,7 +29,9 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use snapdisk_format::{ObjectId, SegmentId, VolumeId, keys};
-use snapdisk_runtime::{Disk, FairBudget, FairPermit, RateLimiter, Runtime, TenantId, Watch};
+use snapdisk_runtime::{
+    Disk, FairBudget, FairPermit, Instant, RateLimiter, Runtime, TenantId, Watch,
+};
 use snapdisk_store::{PacingPolicy, Store};
 
 pub use self::config::ObjectCacheConfig;
@@ -44,6 +47,7 @@ use self::statistics::Counters;
 pub use self::statistics::ObjectCacheStatistics;
 pub(crate) use self::work_meter::WorkMeter;
 use crate::open_snapshots::OpenSnapshots;
+use crate::read_rate::ReadRate;
 use snapdisk_records::ObjectError;
 
 /// The reserve for the segments that checkpoints and compaction build and upload.
@@ -54,7 +58,7 @@ const SMALL_SEGMENT_RESERVE_BYTES: usize = 32 << 20;
 const LARGE_SEGMENT_HEADROOM_BYTES: u32 = 24 << 20;
 const SMALL_SEGMENT_HEADROOM_BYTES: u32 = 8 << 20;
 /// For all readers together. Each task holds the locations of the blocks that it will fetch.
-const PREFETCH_TASK_COUNT: usize = 128;
+const PREFETCH_TASK_COUNT: usize = 160;
 const PREFETCH_HEADROOM_TASK_COUNT: u32 = 64;
 const PACED_UPLOAD_DURATION: Duration = Duration::from_secs(1);
 const MAX_SMALL_SEGMENT_BYTES: u64 = 2 << 20;
@@ -97,6 +101,8 @@ struct Shared {
     background_limiter: Option<RateLimiter>,
     is_bandwidth_limit_removed: Watch<bool>,
     speculation: Mutex<SpeculationBudget>,
+    /// Of all streams that read from the memory queue.
+    sequential_rate: Mutex<ReadRate>,
     prefetch_task_slots: FairBudget,
     large_segment_reserve: FairBudget,
     small_segment_reserve: FairBudget,
@@ -132,6 +138,7 @@ impl ObjectCache {
                 .map(|rate| RateLimiter::new(runtime.clone(), rate.get() as f64)),
             is_bandwidth_limit_removed: Watch::default(),
             speculation: Mutex::default(),
+            sequential_rate: Mutex::default(),
             open_snapshots: OpenSnapshots::default(),
             prefetch_task_slots: FairBudget::with_headroom(
                 PREFETCH_TASK_COUNT,
@@ -251,8 +258,16 @@ impl ObjectCache {
         &self.shared.store
     }
 
-    /// Returns how many bytes of a volume can be read ahead into memory. The rest of the space is
-    /// for the overwritten blocks that a fetched range includes, and for other volumes.
+    pub(crate) fn get_sequential_rate(&self) -> ReadRate {
+        *self.shared.sequential_rate.lock()
+    }
+
+    pub(crate) fn record_sequential_read(&self, block_count: u64, now: Instant) {
+        self.shared.sequential_rate.lock().add_blocks(block_count, now);
+    }
+
+    /// Returns how many bytes all streams together can read ahead into memory. The rest of the space
+    /// is for the overwritten blocks that a fetched range includes, and for other fetches.
     pub(crate) fn get_readahead_capacity(&self) -> u64 {
         self.shared.memory.capacities.segment_extents * 5 / 8
     }

@@ -29,11 +29,12 @@ const PAGE_WORK_UNITS: usize = 2;
 /// Work in progress overtakes the work that waits for the same limiter in order to start.
 const REQUEST_BURST: Duration = Duration::from_secs(2);
 
-/// Whether a read had to wait for the store.
+/// The slowest source of the bytes of a read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum ReadSource {
     #[default]
-    Cache,
+    Memory,
+    Disk,
     /// It shared a GET that was already in flight.
     PendingFetch,
     Store,
@@ -71,7 +72,7 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
         };
         self.is_caching_blocks = is_caching_blocks;
         if missing.is_empty() {
-            return Ok(ReadSource::Cache);
+            return Ok(ReadSource::Memory);
         }
         missing.sort_unstable();
         // Boxed, so that the future of a warm read stays small.
@@ -115,7 +116,7 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
             items = self.read_from_disk(disk, &items).await;
         }
         if items.is_empty() {
-            return Ok(ReadSource::Cache);
+            return Ok(ReadSource::Disk);
         }
         object_cache.shared.counters.miss_count.add(items.len());
         self.read_from_store(&items).await
@@ -136,6 +137,9 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
                 rest = &rest[1..];
                 continue;
             };
+            if self.object_cache.can_fill_caches() {
+                disk.record_read(extent);
+            }
             let group = &rest[..count];
             reads.push(async move { (group, disk.read_extent(address, extent).await) });
             rest = &rest[count..];

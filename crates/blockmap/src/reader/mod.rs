@@ -40,7 +40,7 @@ const PREFETCH_STEP_CONCURRENCY: usize = 2;
 /// take two round trips, which halves the throughput.
 const PAGE_LOOKAHEAD_STEP_COUNT: u64 = 4;
 /// Further readahead and neighborhood prefetches of the volume are skipped.
-const MAX_PREFETCH_TASK_COUNT: usize = 16;
+const MAX_PREFETCH_TASK_COUNT: usize = 96;
 /// The delay from a read to saving the working set. It grows with each save.
 const INITIAL_SAVE_DELAY: Duration = Duration::from_secs(10);
 const MAX_SAVE_DELAY: Duration = Duration::from_secs(600);
@@ -126,7 +126,7 @@ impl VolumeReader {
         let object_cache = &self.0.object_cache;
         let started_at = object_cache.get_runtime().now();
         let was_prefetching = self.is_prefetching();
-        let pattern = self.record_read(first.start..last.end);
+        let pattern = self.record_read(first.start..last.end, started_at);
         if let ReadPattern::Sequential { ref step, expected_step_count } = pattern {
             let kind = PrefetchKind::Readahead { expected_step_count };
             self.spawn_prefetch(root, step.clone(), kind);
@@ -135,7 +135,14 @@ impl VolumeReader {
         let source = object_cache.read_blocks_with_source(&blocks, first_block, output).await?;
         if pattern != ReadPattern::Random && !blocks.is_empty() {
             let stored_bytes: u64 = blocks.iter().map(|block| u64::from(block.1.length)).sum();
-            self.0.state.lock().streams.set_stored_block_length(stored_bytes / blocks.len() as u64);
+            let streams = &mut self.0.state.lock().streams;
+            streams.set_stored_block_length(stored_bytes / blocks.len() as u64);
+            if source == ReadSource::Store {
+                streams.report_miss(first.start);
+            }
+            if source != ReadSource::Disk {
+                object_cache.record_sequential_read(last.end - first.start, started_at);
+            }
         } else if source == ReadSource::Store {
             self.record_miss(root, first.start, started_at, was_prefetching);
         }
@@ -197,9 +204,10 @@ impl VolumeReader {
         store_working_set(&self.0.object_cache, self.0.volume.zip(hint)).await;
     }
 
-    fn record_read(&self, blocks: Range<BlockIndex>) -> ReadPattern {
+    fn record_read(&self, blocks: Range<BlockIndex>, now: Instant) -> ReadPattern {
         let mut state = self.0.state.lock();
-        let pattern = state.streams.record_read(&blocks);
+        let get_server_rate = || self.0.object_cache.get_sequential_rate();
+        let pattern = state.streams.record_read(&blocks, now, get_server_rate);
         // Readahead already serves a stream.
         if pattern == ReadPattern::Random && self.0.volume.is_some() {
             state.working_set.record_read(&blocks);

@@ -1,10 +1,19 @@
 //! Detects sequential streams among a volume's reads, and decides what to read ahead.
+//!
+//! All streams of a server share one memory queue. Each gets a part of it in proportion to its read
+//! rate, so all windows last equally long, and the queue evicts no window before it is read.
 
 use std::ops::Range;
 
 use snapdisk_format::{BLOCK_SIZE, BlockIndex};
+use snapdisk_runtime::Instant;
 
-const STREAM_COUNT: usize = 8;
+use crate::read_rate::ReadRate;
+
+const STREAM_COUNT: usize = 32;
+/// Each stream may use this fraction of the capacity beside its share. So a new stream can start,
+/// and streams that the store limits converge to equal shares.
+const BASE_WINDOW_DIVISOR: u64 = 64;
 /// A shorter stream is more likely one small file than a scan.
 const MIN_STREAM_BLOCK_COUNT: u64 = 8;
 /// The window is this many times what the stream has read. So a stream that ends early wastes a
@@ -25,6 +34,7 @@ struct Stream {
     read_block_count: u64,
     /// Readahead has been started up to this block.
     window_end: BlockIndex,
+    rate: ReadRate,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -43,7 +53,7 @@ pub(super) enum ReadPattern {
 pub(super) struct StreamDetector {
     /// The most recently used stream is first.
     streams: [Stream; STREAM_COUNT],
-    /// The stored bytes that one window may occupy.
+    /// The stored bytes that the windows of all streams of the server may occupy.
     capacity_bytes: u64,
     max_window_block_count: u64,
 }
@@ -59,7 +69,21 @@ impl StreamDetector {
         self.max_window_block_count = self.capacity_bytes / length.max(MIN_ASSUMED_BLOCK_LENGTH);
     }
 
-    pub(super) fn record_read(&mut self, blocks: &Range<BlockIndex>) -> ReadPattern {
+    /// Makes the stream of `block` read its window ahead again. Call it if that block was not cached:
+    /// the prefetch of its step was skipped, or the caches have dropped it.
+    pub(super) fn report_miss(&mut self, block: BlockIndex) {
+        let has_read =
+            |stream: &&mut Stream| (stream.first_block..stream.next_block).contains(&block);
+        self.streams.iter_mut().filter(has_read).for_each(|stream| stream.window_end = block);
+    }
+
+    /// `server_rate` is that of all streams that use the memory queue, before this read.
+    pub(super) fn record_read(
+        &mut self,
+        blocks: &Range<BlockIndex>,
+        now: Instant,
+        server_rate: impl FnOnce() -> ReadRate,
+    ) -> ReadPattern {
         let length = blocks.end - blocks.start;
         let request_slack =
             if length >= MIN_REORDERED_BLOCK_COUNT { REORDERED_REQUEST_COUNT * length } else { 0 };
@@ -72,12 +96,8 @@ impl StreamDetector {
         let stream = &mut self.streams[0];
         if index.is_none() {
             let (first_block, next_block) = (blocks.start, blocks.end);
-            *stream = Stream {
-                first_block,
-                next_block,
-                read_block_count: length,
-                window_end: BlockIndex(0),
-            };
+            *stream =
+                Stream { first_block, next_block, read_block_count: length, ..Stream::default() };
             return ReadPattern::Random;
         }
         stream.next_block = stream.next_block.max(blocks.end);
@@ -88,7 +108,11 @@ impl StreamDetector {
             return ReadPattern::Random;
         }
         let unlimited_window = stream_length * WINDOW_GROWTH;
-        let window = unlimited_window.min(self.max_window_block_count);
+        let share = stream.rate.get_share_of(server_rate(), now);
+        stream.rate.add_blocks(length, now);
+        let max_window = self.max_window_block_count;
+        let shared_window = (max_window as f64 * share) as u64 + max_window / BASE_WINDOW_DIVISOR;
+        let window = unlimited_window.min(shared_window).min(max_window);
         let step = stream.window_end.max(stream.next_block)..stream.next_block + window;
         if step.start + window / WINDOW_STEP_DIVISOR > step.end {
             return ReadPattern::Sequential { step: Range::default(), expected_step_count: 0 };
@@ -111,7 +135,8 @@ mod tests {
             for (start, window_end) in [0, 1 << 20].into_iter().zip(&mut window_ends) {
                 let blocks =
                     BlockIndex(start + request * 16)..BlockIndex(start + request * 16 + 16);
-                if let ReadPattern::Sequential { step, .. } = detector.record_read(&blocks)
+                if let ReadPattern::Sequential { step, .. } =
+                    detector.record_read(&blocks, Instant::default(), ReadRate::default)
                     && !step.is_empty()
                 {
                     assert_eq!(step.start.0, *window_end);
@@ -129,7 +154,9 @@ mod tests {
         let mut detector = StreamDetector::new(1024 * BLOCK_SIZE as u64);
         for index in 0..1000_u64 {
             let block = BlockIndex(if index % 2 == 0 { 7 } else { index * 7919 % 100_003 });
-            assert_eq!(detector.record_read(&(block..block + 1)), ReadPattern::Random);
+            let pattern =
+                detector.record_read(&(block..block + 1), Instant::default(), ReadRate::default);
+            assert_eq!(pattern, ReadPattern::Random);
         }
     }
 }

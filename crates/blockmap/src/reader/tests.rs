@@ -89,6 +89,76 @@ fn sequential_reads_are_served_by_readahead() {
 }
 
 #[test]
+fn concurrent_streams_share_the_memory_for_readahead() {
+    Simulation::run(0, async |simulation| {
+        let fixture = Fixture::new(&simulation);
+        let config =
+            ObjectCacheConfig { is_compression_enabled: false, ..ObjectCacheConfig::default() };
+        let (object_cache, block_count) = (fixture.open_cache(config, None).await, 2 * BLOCK_COUNT);
+        let changes = vec![create_raw_change(0..block_count, 1)];
+        let root = fixture.write_changes(&object_cache, &Root::default(), changes).await;
+        let config = ObjectCacheConfig { memory_cache_bytes: 64 << 20, ..Default::default() };
+        let mut results = Vec::new();
+        for (stream_count, reader_count) in [(1, 1), (4, 1), (16, 1), (4, 4), (16, 16)] {
+            let object_cache = fixture.open_cache(config.clone(), None).await;
+            let readers = Vec::from_iter(
+                (0..reader_count)
+                    .map(|id| VolumeReader::new(object_cache.clone(), VolumeId(id), None)),
+            );
+            let stream_length = block_count / stream_count;
+            let scan = async |index: u64| {
+                for start in (index * stream_length..(index + 1) * stream_length).step_by(32) {
+                    let reader = &readers[(index % reader_count) as usize];
+                    check_read(reader, &root, start..start + 32).await;
+                }
+            };
+            let scans = futures::future::join_all((0..stream_count).map(scan));
+            let round_trip_count = fixture.count_round_trips(scans).await.1;
+            let statistics = object_cache.get_statistics();
+            let fetched_bytes = statistics.demand_fetched_bytes + statistics.prefetch_fetched_bytes;
+            results.push((round_trip_count, fetched_bytes >> 20));
+        }
+        let is_efficient =
+            |&(count, mib): &(u128, u64)| count <= results[0].0 * 3 / 2 && mib < 256 * 4 / 3;
+        assert!(results.iter().all(is_efficient), "round trips and MiB fetched: {results:?}");
+    });
+}
+
+#[test]
+fn unread_writes_do_not_evict_blocks_that_are_read_from_the_disk_cache() {
+    Simulation::run(0, async |simulation| {
+        const READ_BLOCK_COUNT: u64 = 5 << 10;
+        let (fixture, disk) = (Fixture::new(&simulation), SimulatedDisk::new(&simulation));
+        let config = ObjectCacheConfig {
+            is_compression_enabled: false,
+            memory_cache_bytes: 4 << 20,
+            disk_cache_bytes: 64 << 20,
+            segment_bytes: 4 << 20,
+            ..ObjectCacheConfig::default()
+        };
+        let object_cache = fixture.open_cache(config, Some(&disk)).await;
+        let write_root = async |block_count| {
+            let changes = vec![create_raw_change(0..block_count, 1)];
+            let root = fixture.write_changes(&object_cache, &Root::default(), changes).await;
+            fixture.runtime.sleep(LATENCY).await;
+            root
+        };
+        let root = write_root(READ_BLOCK_COUNT).await;
+        let reader = VolumeReader::new(object_cache.clone(), VOLUME, None);
+        let mut get_counts = Vec::new();
+        for _ in 0..12 {
+            for start in (0..READ_BLOCK_COUNT).step_by(256) {
+                check_read(&reader, &root, start..start + 256).await;
+            }
+            let statistics = object_cache.get_statistics();
+            get_counts.push(statistics.demand_get_count + statistics.prefetch_get_count);
+            write_root(3 << 10).await;
+        }
+        assert_eq!(get_counts.last(), get_counts.first(), "GETs after each scan: {get_counts:?}");
+    });
+}
+
+#[test]
 fn fragmented_readahead_extends_its_requests_with_a_disk_cache() {
     check_extension_halves_gets(512, 256 << 20);
 }
