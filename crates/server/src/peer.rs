@@ -3,8 +3,9 @@
 use serde::Deserialize;
 use snapdisk_cluster::{
     AcquireVolume, Cluster, ConfirmOwnership, DetachVolume, Drain, FenceLog, FindOpenConnections,
-    GetStatus, ImportHistory, JoinPeerSet, MoveVolume, PeerHeartbeat, Ping, ProbeStore,
-    ReportClosedLog, RequestHandlers, VoteOnEviction, VoteOnExit, WarmVolume,
+    GetStatus, ImportHistory, JoinPeerSet, ListCachedPieces, MoveVolume, PeerHeartbeat, Ping,
+    ProbeStore, ReadCachedPieces, ReportClosedLog, RequestHandlers, VoteOnEviction, VoteOnExit,
+    WarmVolume,
 };
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_protocol::encode_message;
@@ -93,9 +94,11 @@ define_requests! {
         ImportHistory,
         IsSnapshotOpen => edit_router,
         JoinPeerSet,
+        ListCachedPieces,
         PeerHeartbeat,
         Ping,
         ProbeStore,
+        ReadCachedPieces,
         ReadClock,
         ReportClosedLog,
         RunJob => jobs,

@@ -180,7 +180,7 @@ impl Acquirer {
         };
         let (manifest, loss_age_origin, log, batches, update) =
             self.advance_epoch(manifest).await?;
-        Ok(Volume::open(
+        let volume = Volume::open(
             self.context.clone(),
             log,
             &self.volumes,
@@ -188,7 +188,9 @@ impl Acquirer {
             loss_age_origin,
             batches,
             self.context.start_version_update(update),
-        )?)
+        )?;
+        volume.start_warm_up();
+        Ok(volume)
     }
 
     /// Returns the time from which the volumes of `log` may be acquired, or `None` unless it is closed.

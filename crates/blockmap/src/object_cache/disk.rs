@@ -72,6 +72,11 @@ impl DiskCache {
         self.get_ring(location)?.find_address(location)
     }
 
+    /// See [`Ring::list_extents`]. It omits log entries.
+    pub(super) fn list_extents(&self, object: ObjectId) -> Vec<(u64, Location)> {
+        self.segment_ring.as_ref().map_or_else(Vec::new, |ring| ring.list_extents(object))
+    }
+
     /// Reads `location`, which is within the extent at `address`.
     pub(super) async fn read_extent(
         &self,

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use snapdisk_format::Location;
+use snapdisk_format::{Location, ObjectId};
 use snapdisk_runtime::{Disk, Instant, Runtime, Task};
 use tokio::sync::Notify;
 
@@ -170,6 +170,16 @@ impl Ring {
         let index = self.state.index.read();
         let (extent, &StoredExtent { position, .. }) = index.find_extent(location)?;
         Some(DiskAddress { extent, file_offset: self.state.layout.get_data_offset(position) })
+    }
+
+    /// Returns the extents of `object`, each with the position at which the ring will drop it.
+    pub(super) fn list_extents(&self, object: ObjectId) -> Vec<(u64, Location)> {
+        let get_expiry = |stored: &StoredExtent| {
+            stored.position
+                + self.get_capacity() * (1 + u64::from(stored.read_chunks.is_any_read()))
+        };
+        let index = self.state.index.read();
+        index.list_extents(object).map(|(extent, stored)| (get_expiry(stored), *extent)).collect()
     }
 
     /// Keeps `location` for one more turn of the ring.

@@ -125,6 +125,11 @@ impl<V> ExtentQueue<V> {
         Some((extent, &self.entries[(sequence - self.first_sequence) as usize].1))
     }
 
+    pub(super) fn list_extents(&self, object: ObjectId) -> impl Iterator<Item = &(Location, V)> {
+        let entries = self.index.0.range((object, 0)..=(object, u32::MAX));
+        entries.map(|(_, (_, sequence))| &self.entries[(sequence - self.first_sequence) as usize])
+    }
+
     pub(super) fn push_extent(&mut self, extent: Location, value: V) {
         self.index.insert_extent(extent, self.first_sequence + self.entries.len() as u64);
         self.entries.push_back((extent, value));

@@ -178,6 +178,10 @@ impl MemoryCache {
         Some(Extent { location, bytes: bytes.clone() })
     }
 
+    pub(super) fn list_segment_extents(&self, object: ObjectId) -> Vec<Location> {
+        self.segment_extents.read().extents.list_extents(object).map(|entry| entry.0).collect()
+    }
+
     /// The extent's bytes must not be a slice of a larger buffer.
     pub(super) fn insert_extent(&self, extent: Extent) {
         let evicted = self.get_queue(extent.location).write().insert_extent(extent);

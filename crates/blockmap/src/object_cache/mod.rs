@@ -20,6 +20,7 @@ mod read_chunks;
 mod statistics;
 #[cfg(test)]
 mod tests;
+mod warm_up;
 mod work_meter;
 
 use std::sync::Arc;
@@ -45,6 +46,7 @@ use self::prefetch::SpeculationBudget;
 pub(crate) use self::read::ReadSource;
 use self::statistics::Counters;
 pub use self::statistics::ObjectCacheStatistics;
+pub use self::warm_up::MAX_PIECE_BYTES;
 pub(crate) use self::work_meter::WorkMeter;
 use crate::open_snapshots::OpenSnapshots;
 use crate::read_rate::ReadRate;

@@ -32,6 +32,10 @@ impl ReadChunks {
         }
     }
 
+    pub fn is_any_read(&self) -> bool {
+        self.0.load(Ordering::Relaxed) != 0
+    }
+
     /// Returns the runs of read chunks. Each recorded location is within one of them.
     pub fn list_read_parts(&self, extent: Location) -> impl Iterator<Item = Location> + use<> {
         let (mut bits, chunk_bytes) = (self.0.load(Ordering::Relaxed), get_chunk_bytes(extent));

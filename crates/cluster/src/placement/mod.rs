@@ -10,6 +10,7 @@ pub(crate) mod recovery;
 mod scoring;
 pub(crate) mod store_path;
 mod successors;
+pub(crate) mod warm_up;
 
 use std::sync::Arc;
 

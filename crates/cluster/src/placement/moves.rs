@@ -10,11 +10,9 @@ use futures::channel::oneshot;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, ErrorCode, RequestId};
-use snapdisk_blockmap::reader::VolumeReader;
 use snapdisk_catalog::{Edit, UserEdit, check_not_refused, is_request_applied};
 use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::{Incarnation, Manifest};
-use snapdisk_records::read_manifest;
 use snapdisk_runtime::Watch;
 use snapdisk_volume::edit_owned_volume;
 use snapdisk_volume::volume::{ReleaseKind, Volume, VolumeError};
@@ -28,6 +26,7 @@ use crate::node::{Node, Phase};
 use crate::peers::Peers;
 use crate::placement::AcquireVolume;
 use crate::placement::load_sampling::{LoadSampler, Targets};
+use crate::placement::warm_up::WarmVolume;
 use crate::probes::ConfirmOwnership;
 use crate::request::{ServerRequest, VolumeRequest};
 
@@ -86,30 +85,6 @@ impl VolumeRequest for MoveVolume {
             Some(_) => mover.peers.send_volume_request(&owner, volume.get_id(), self).await,
             None => Ok(owner.name),
         }
-    }
-}
-
-/// Loads a volume's map and working set into the cache of a move's target.
-#[derive(Serialize, Deserialize)]
-pub struct WarmVolume(VolumeId);
-
-impl ServerRequest for WarmVolume {
-    const NAME: &str = "WarmVolume";
-    type Handler = Arc<Node>;
-    type Response = ();
-
-    async fn execute(self, node: &Arc<Node>) -> Result<(), ApiError> {
-        if node.is_draining() {
-            let message = format!("server {} is draining", node.name);
-            return Err(ApiError::new(ErrorCode::FailedPrecondition, message));
-        }
-        let manifest = read_manifest(&node.store, self.0).await?;
-        let origin = manifest.origin.map(|origin| origin.volume);
-        let reader = VolumeReader::new(node.object_cache.clone(), self.0, origin);
-        // A partly warm cache only costs time.
-        let timeout = node.config.handover_timeout;
-        let _ = node.runtime.timeout(timeout, reader.prefetch_working_set(&manifest.root)).await;
-        Ok(())
     }
 }
 

@@ -6,6 +6,7 @@ mod shared_memory;
 mod snapshot_holds;
 pub mod snapshot_leases;
 mod stalls;
+mod warm_up;
 
 use std::time::Duration;
 

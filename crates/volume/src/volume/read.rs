@@ -15,7 +15,7 @@ use snapdisk_runtime::TenantId;
 
 use super::batch::{EVICTED_BATCH_POLL_INTERVAL, EvictedBatch, Source};
 use super::state::State;
-use super::{Reply, Session, VolumeError};
+use super::{Reply, Session, Volume, VolumeError};
 
 /// Bounds the time for which a query of data ranges keeps the volume's lock and its thread.
 const MAX_OVERLAY_BLOCKS_PER_STEP: u64 = 1024;
@@ -54,6 +54,23 @@ enum FetchError {
     EvictedBatchUnavailable,
     #[error(transparent)]
     Object(#[from] ObjectError),
+}
+
+impl Volume {
+    /// Prefetches the recent writes of a volume that was in use on its previous owner, since its
+    /// clients continue here. Call it once, after the acquisition.
+    pub(crate) fn start_warm_up(&self) {
+        let (manifest, object_cache) =
+            (self.get_manifest(), self.0.reader.get_object_cache().clone());
+        if manifest.attachment.is_some()
+            || !manifest.connections.is_empty()
+            || self.get_status().dirty_block_count > 0
+        {
+            self.spawn_until_ended(async move {
+                object_cache.prefetch_recent_segments(manifest.id, &manifest.root).await;
+            });
+        }
+    }
 }
 
 impl Session {
