@@ -23,6 +23,7 @@ const MAX_PREFETCHED_RANGE_COUNT: usize = 256;
 const MAX_SPAN: u64 = 512 * BLOCKS_PER_MIB;
 /// The number of dependent misses that justify `MAX_SPAN`. They take 2 s at a latency of 50 ms.
 const MAX_SPAN_MISS_COUNT: u64 = 40;
+const MAX_SMALL_CLUSTER_LENGTH: u64 = 16 * BLOCKS_PER_MIB;
 /// Up to this many dependent misses are near each other by chance.
 const CHANCE_MISS_COUNT: u64 = 3;
 /// Any two of the last `PAIR_HISTORY_LENGTH` misses justify this span, which costs about as much as
@@ -75,8 +76,12 @@ impl ClusterDetector {
         }
         let miss = Miss { block, is_dependent };
         let cluster = self.find_cluster(miss);
-        // The misses of a prefetched cluster count as one towards a larger cluster.
-        self.misses.retain(|miss| !cluster.as_ref().is_some_and(|it| it.contains(&miss.block)));
+        // The misses of a small cluster, such as one file, count as one towards a larger cluster.
+        if let Some(cluster) =
+            cluster.as_ref().filter(|it| it.end - it.start <= MAX_SMALL_CLUSTER_LENGTH)
+        {
+            self.misses.retain(|miss| !cluster.contains(&miss.block));
+        }
         push_bounded(&mut self.misses, miss, HISTORY_LENGTH);
         let Some(cluster) = cluster else { return Vec::new() };
         let ranges = self.prefetched.gaps(&cluster).collect();
