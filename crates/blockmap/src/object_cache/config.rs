@@ -16,6 +16,8 @@ pub struct ObjectCacheConfig {
     pub page_slot_bits: u8,
     /// The most segments in one page of a segment table, or inline in a root page. At least 1.
     pub table_page_entry_count: usize,
+    /// The most bytes that each kind of warm-up loads for a volume that comes from another server.
+    pub max_warm_up_bytes: u64,
     /// Paces the large transfers of checkpoints, maintenance and prefetching, so that they build no
     /// queue ahead of log entries. It is off by default, because it also limits cold reads and the
     /// link's bandwidth is unknown. Set it on a slow link. See `journal/isolation.md`.
@@ -31,6 +33,7 @@ impl Default for ObjectCacheConfig {
             is_compression_enabled: true,
             page_slot_bits: 8,
             table_page_entry_count: 512,
+            max_warm_up_bytes: 128 << 20,
             background_bytes_per_second: None,
         }
     }

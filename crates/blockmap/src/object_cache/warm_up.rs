@@ -3,19 +3,18 @@
 //! The bytes are not verified here. Like all cached bytes, each read verifies them.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use snapdisk_format::root::Root;
 use snapdisk_format::{Location, ObjectId, SegmentId, VolumeId};
 
 use super::extent::{Extent, get_end};
+use super::fetch::BACKGROUND_BUDGET_BYTES;
 use super::{ObjectCache, PrefetchKind};
-use crate::map::read_segment_table;
 
-/// One volume's warm-up is limited to these bytes, and to this fraction of the largest cache.
-const MAX_WARM_UP_BYTES: u64 = 128 << 20;
+/// One volume's warm-up is also limited to this fraction of the largest cache.
 const WARM_UP_CAPACITY_DIVISOR: u64 = 8;
 /// A longer extent is transferred in pieces, since a request thread copies each in one step.
 pub const MAX_PIECE_BYTES: u32 = 1 << 20;
@@ -35,7 +34,8 @@ fn split_extent(extent: Location) -> impl Iterator<Item = Location> {
 
 impl ObjectCache {
     fn get_warm_up_limit(&self) -> u64 {
-        (self.get_prefetch_capacity() / WARM_UP_CAPACITY_DIVISOR).min(MAX_WARM_UP_BYTES)
+        (self.get_prefetch_capacity() / WARM_UP_CAPACITY_DIVISOR)
+            .min(self.shared.config.max_warm_up_bytes)
     }
 
     /// Returns the cached extents of `segment`, each with a number that is larger if it is newer.
@@ -49,9 +49,18 @@ impl ObjectCache {
         extents
     }
 
-    /// Fetches the newest segments that `volume` has written and `root` references.
-    pub async fn prefetch_recent_segments(&self, volume: VolumeId, root: &Root) {
-        let table = read_segment_table(self, root).await.unwrap_or_default();
+    /// Fetches the blocks of a volume that only the log of its previous owner references.
+    pub async fn prefetch_logged_blocks(&self, locations: Vec<Location>) {
+        let locations = Vec::from_iter(self.limit_pieces(locations.into_iter()));
+        self.prefetch_locations(&locations, PrefetchKind::WorkingSet).await;
+    }
+
+    /// Fetches the newest segments of a segment `table` that `volume` has written.
+    pub async fn prefetch_recent_segments(
+        &self,
+        volume: VolumeId,
+        table: BTreeMap<SegmentId, u64>,
+    ) {
         let segments = table.into_iter().rev().filter(|(segment, _)| segment.volume == volume);
         let total_bytes = &AtomicU64::new(0);
         let has_budget = || total_bytes.load(Ordering::Relaxed) < self.get_warm_up_limit();
@@ -87,11 +96,15 @@ impl ObjectCache {
         ends.max().map_or(0, |end| (end - u64::from(piece.offset)).min(piece.length.into()) as u32)
     }
 
-    /// Returns the most recently cached pieces of the segments that `root` references, newest first.
-    pub async fn list_cached_pieces(&self, root: &Root, max_count: usize) -> Vec<Location> {
+    /// Returns the most recently cached pieces of `segments`, newest first.
+    pub async fn list_cached_pieces(
+        &self,
+        segments: impl Iterator<Item = SegmentId> + Send,
+        max_count: usize,
+    ) -> Vec<Location> {
         let mut extents = Vec::new();
         let mut meter = super::WorkMeter::new(self.get_runtime());
-        for segment in read_segment_table(self, root).await.unwrap_or_default().into_keys() {
+        for segment in segments {
             extents.extend(self.list_segment_extents(segment));
             meter.add_work(1).await;
         }
@@ -138,7 +151,7 @@ impl ObjectCache {
         self.cache_extent(Extent { location: piece, bytes });
         self.pace_transfer(piece.length).await;
         if let Some(disk) = &self.shared.disk {
-            disk.wait_for_queue_space(MAX_WARM_UP_BYTES / 2).await.ok();
+            disk.wait_for_queue_space(BACKGROUND_BUDGET_BYTES.into()).await.ok();
         }
     }
 }

@@ -8,6 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use snapdisk_api::{ApiError, ErrorCode};
+use snapdisk_blockmap::map::read_segment_table;
 use snapdisk_blockmap::object_cache::MAX_PIECE_BYTES;
 use snapdisk_blockmap::reader::VolumeReader;
 use snapdisk_format::manifest::Incarnation;
@@ -108,7 +109,8 @@ impl ServerRequest for ListCachedPieces {
     type Response = Vec<Location>;
 
     async fn execute(self, node: &Arc<Node>) -> Result<Vec<Location>, ApiError> {
-        Ok(node.object_cache.list_cached_pieces(&self.0, MAX_LISTED_PIECE_COUNT).await)
+        let table = read_segment_table(&node.object_cache, &self.0).await?;
+        Ok(node.object_cache.list_cached_pieces(table.into_keys(), MAX_LISTED_PIECE_COUNT).await)
     }
 }
 

@@ -51,6 +51,7 @@ fn cold_read_does_not_wait_behind_the_cold_reads_of_another_volume() {
     // With one block in each segment, each read needs its own GET.
     let configure = |config: &mut ServerConfig| {
         config.object_cache.segment_bytes = 1;
+        config.object_cache.max_warm_up_bytes = 0;
         config.engine.commit_mode = snapdisk_volume::CommitMode::CheckpointPerFlush;
     };
     // A confirmation starts up to 20 ms after the read's own GET.

@@ -73,7 +73,9 @@ fn snapshot_succeeds_in_a_failover_with_a_flushed_write_back_connection() {
 #[test]
 #[should_panic(expected = "a read of a refused object has no reply")]
 fn read_of_a_permanently_refused_object_fails() {
-    run_cluster(2, async |cluster| {
+    let configure =
+        |config: &mut snapdisk_server::ServerConfig| config.object_cache.max_warm_up_bytes = 0;
+    run_configured_cluster(2, configure, async |cluster| {
         let client = cluster.connect_new_volumes(0, 1).await.remove(0);
         client.write(0, create_block(1)).await.unwrap();
         create_snapshot(cluster, 0).await.unwrap();

@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use rangemap::RangeSet;
 use snapdisk_blockmap::block_range::{clip_to_request, slice_request};
+use snapdisk_blockmap::map::read_segment_table;
 use snapdisk_blockmap::reader::rejection::delay_rejected_read;
 use snapdisk_format::block::VerifiedBlock;
 use snapdisk_format::root::Root;
@@ -19,6 +20,8 @@ use super::{Reply, Session, Volume, VolumeError};
 
 /// Bounds the time for which a query of data ranges keeps the volume's lock and its thread.
 const MAX_OVERLAY_BLOCKS_PER_STEP: u64 = 1024;
+/// Likewise for the logged blocks that a warm-up lists, before the volume has a client.
+const MAX_WARM_UP_BLOCK_COUNT: u64 = 32 << 10;
 
 /// Where consecutive blocks were at one instant. Equal plans yield equal content.
 #[derive(Debug, PartialEq, Eq)]
@@ -62,14 +65,32 @@ impl Volume {
     pub(crate) fn start_warm_up(&self) {
         let (manifest, object_cache) =
             (self.get_manifest(), self.0.reader.get_object_cache().clone());
-        if manifest.attachment.is_some()
-            || !manifest.connections.is_empty()
-            || self.get_status().dirty_block_count > 0
-        {
-            self.spawn_until_ended(async move {
-                object_cache.prefetch_recent_segments(manifest.id, &manifest.root).await;
+        let mut logged_blocks = Vec::new();
+        self.0.state.read(|state| {
+            let overlay = state.get_overlay();
+            let blocks =
+                overlay.limit_range(BlockIndex(0)..BlockIndex::MAX, MAX_WARM_UP_BLOCK_COUNT);
+            overlay.visit_sources(blocks, |_, source| {
+                if let Some(Source::Stored(location, None)) = source {
+                    logged_blocks.push(location);
+                }
             });
+        });
+        if manifest.attachment.is_none()
+            && manifest.connections.is_empty()
+            && logged_blocks.is_empty()
+        {
+            return;
         }
+        self.spawn_until_ended(async move {
+            let prefetch_segments = async {
+                // A read that needs a damaged page reports the error.
+                if let Ok(table) = read_segment_table(&object_cache, &manifest.root).await {
+                    object_cache.prefetch_recent_segments(manifest.id, table).await;
+                }
+            };
+            futures::join!(prefetch_segments, object_cache.prefetch_logged_blocks(logged_blocks));
+        });
     }
 }
 
