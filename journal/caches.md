@@ -1,5 +1,7 @@
 # Caches: byte ranges that verify themselves
 
+Partly superseded by [Sharing the caches, and warming a new owner](cache-sharing-and-warm-up.md).
+
 **Problem.** One cache must serve 2 KiB blocks of a working set, 4 MiB ranges of a scan, and 10 to 40 MB/s of log entries that are each read once.
 
 **Choice.** Fixed aligned chunks would be simplest, but a 64 KiB chunk fetches 16 times what a scattered read needs. So the index holds arbitrary ranges. Whole ranges pass through a FIFO queue without a copy, and a small read copies its block into `quick_cache`. The disk is two rings, each with a separate directory, so a start reads no data. I did not use `foyer`: it cannot run in the simulator, and it rounds entries up to 4 KiB.

@@ -1,5 +1,7 @@
 # Prefetching: readahead, clusters and the working set
 
+Partly superseded by [Sharing the caches, and warming a new owner](cache-sharing-and-warm-up.md).
+
 **Problem.** A miss costs 50 ms, or 100 ms with its leaf. A scan and a cold start need hundreds of MiB ahead of time, while uniformly random reads must not pay for that.
 
 Method: `snapdisk bench` against `snapdisk store` at 50 ms, half-compressible data, 8 worker threads, a restarted server with an empty cache for each run, and the versions alternating. *Aged* is a full 20 GiB volume after 2,000,000 random 4 KiB writes. The machine's 32 cores were shared, with a load average of 35 to 118. So only figures of one comparison are comparable, and those that the CPU limits are too low.
