@@ -27,11 +27,6 @@ pub struct ClusterConfig {
     pub failure_domain: Option<String>,
     /// The number of other servers in this server's peer set, if the cluster has that many.
     pub confirming_peer_count: usize,
-    /// The most peers in this server's replica set, 2 or 3. With 3, a commit does not wait for the
-    /// slowest peer, which helps if all servers have short stalls. The default is 2, since 3 costs half
-    /// as much replica traffic again, and more takeovers wait after the loss of many servers. See
-    /// `journal/slow-peers.md`.
-    pub replica_peer_count: usize,
     /// The period at which the member list is read from the store.
     pub member_refresh_interval: Duration,
     /// The period at which a monitor pings a member.
@@ -72,7 +67,6 @@ impl Default for ClusterConfig {
         Self {
             failure_domain: None,
             confirming_peer_count: 3,
-            replica_peer_count: snapdisk_log::PEER_COUNT,
             member_refresh_interval: Duration::from_secs(2),
             monitor_interval: Duration::from_millis(500),
             peer_timeout: Duration::from_millis(750),

@@ -20,8 +20,6 @@ pub enum Feature {
     SingleWriter,
     /// Peer sets, their fence, and [`crate::manifest::Manifest::confirming_log`].
     PeerConfirmation,
-    /// A replica set of four, whose takeover needs more than one complete replica of a peer.
-    ThirdReplicaPeer,
 }
 
 /// A request needs a [`Feature`] whose format version the cluster has not activated.
@@ -64,7 +62,6 @@ impl Feature {
             Self::FixedSectorSize => 4,
             Self::SingleWriter => 4,
             Self::PeerConfirmation => 4,
-            Self::ThirdReplicaPeer => 4,
         }
     }
 }

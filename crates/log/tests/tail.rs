@@ -45,7 +45,7 @@ enum Member {
     Unreadable(CopyCondition, Range<u64>),
 }
 
-struct Members(Vec<Member>);
+struct Members([Member; 3]);
 struct Records(VecDeque<Result<Bytes, MemberFailure>>);
 
 impl RecordReader for Records {
@@ -120,16 +120,11 @@ struct Fixture {
 
 /// Runs `test` on an open log whose entries have the first `stored_count` batches.
 fn run_test(stored_count: u64, test: impl AsyncFnOnce(Fixture)) {
-    run_test_with_members(3, stored_count, test);
-}
-
-fn run_test_with_members(member_count: u64, stored_count: u64, test: impl AsyncFnOnce(Fixture)) {
     Simulation::run(1, async |simulation| {
         let (runtime, log) = (simulation.get_runtime(), INCARNATION.get_replicated_log());
         let objects = Arc::new(MemoryStore::new());
         let store = Store::new(runtime.clone(), objects.clone(), StoreConfig::default());
-        let set =
-            ReplicaSet { version: 1, members: (0..member_count).map(create_member).collect() };
+        let set = ReplicaSet { version: 1, members: (0..3).map(create_member).collect() };
         let state = LogState {
             version: 0,
             commit_id: 0,
@@ -169,13 +164,13 @@ fn run_test_with_members(member_count: u64, stored_count: u64, test: impl AsyncF
 }
 
 impl Fixture {
-    async fn close_log(&self, members: impl Into<Vec<Member>>) -> Result<LogState, CloseError> {
+    async fn close_log(&self, members: [Member; 3]) -> Result<LogState, CloseError> {
         let Self { runtime, store, log, .. } = self;
         let state = read_log_state(store, *log).await?;
-        Ok(close_replicated_log(runtime, store, &Members(members.into()), *log, state).await?.value)
+        Ok(close_replicated_log(runtime, store, &Members(members), *log, state).await?.value)
     }
 
-    async fn assert_awaited(&self, members: impl Into<Vec<Member>>, indices: &[u64]) {
+    async fn assert_awaited(&self, members: [Member; 3], indices: &[u64]) {
         let names = Vec::from_iter(indices.iter().map(|&index| create_member(index).server.name));
         assert_eq!(self.close_log(members).await, Err(CloseError::AwaitingServers(names.clone())));
         let state = read_log_state(&self.store, self.log).await.unwrap().value;
@@ -315,60 +310,6 @@ fn loss_of_all_copies_needs_an_operator_and_stays_recorded() {
             assert!(fixture.is_lossy().await);
         });
     }
-}
-
-#[test]
-fn set_of_four_needs_the_complete_replica_of_the_owner_or_those_of_two_peers() {
-    let [short, long] = [Holds(Complete, 0..2), Holds(Complete, 0..5)];
-    for members in [
-        [long.clone(), Stopped, Stopped, Stopped],
-        [Stopped, short.clone(), Stopped, long.clone()],
-        [Stopped, long.clone(), short.clone(), Stopped],
-        [Stopped, short.clone(), Unreadable(Complete, 0..5), long.clone()],
-    ] {
-        run_test_with_members(4, 0, async |fixture| {
-            fixture.assert_awaited([Stopped, Stopped, short.clone(), Stopped], &[0, 1, 3]).await;
-            fixture.close_log(members).await.unwrap();
-            assert_eq!(fixture.count_replayed_batches().await, Some(5));
-            assert!(!fixture.is_lossy().await);
-        });
-    }
-}
-
-#[test]
-fn restarted_copy_wins_against_the_complete_one_of_a_lagging_peer() {
-    run_test_with_members(4, 0, async |fixture| {
-        let [lagging, old] = [Holds(Complete, 0..2), Holds(Restarted, 0..1)];
-        fixture.assert_awaited([old.clone(), lagging.clone(), old.clone(), Stopped], &[3]).await;
-        fixture.close_log([old.clone(), lagging, old, Holds(Restarted, 0..5)]).await.unwrap();
-        assert_eq!(fixture.count_replayed_batches().await, Some(5));
-    });
-}
-
-#[test]
-fn sole_copy_of_a_quorum_needs_an_operator_despite_a_copy_of_the_third_peer() {
-    run_test_with_members(4, 0, async |fixture| {
-        let members = [Holds(Restarted, 0..5), Wiped, Wiped, Holds(Restarted, 0..2)];
-        fixture.assert_awaited(members.clone(), &[1, 2]).await;
-        assert!(fixture.declare_lost(1).await && fixture.declare_lost(2).await);
-        fixture.close_log(members).await.unwrap();
-        assert_eq!(fixture.count_replayed_batches().await, Some(5));
-        assert!(!fixture.is_lossy().await);
-    });
-}
-
-#[test]
-fn loss_of_a_quorum_is_recorded_although_the_third_peer_kept_running() {
-    run_test_with_members(4, 0, async |fixture| {
-        let members = [Stopped, Stopped, Stopped, Holds(Complete, 0..2)];
-        fixture.assert_awaited(members.clone(), &[0, 1, 2]).await;
-        for index in 0..3 {
-            assert!(fixture.declare_lost(index).await);
-        }
-        fixture.close_log(members).await.unwrap();
-        assert_eq!(fixture.count_replayed_batches().await, Some(2));
-        assert!(fixture.is_lossy().await);
-    });
 }
 
 #[test]

@@ -62,7 +62,6 @@ impl ScenarioConfig {
             self.cluster.server_count = random.pick_item(&[2, 3, 3, 3, 3, 4, 4, 4, 5]);
             self.cluster.replica_disk_bytes = random.pick_item(&[MIB, 2 * MIB, 8 * MIB]);
             self.cluster.max_fsync_latency = Duration::from_micros(random.pick_item(&[200, 4_000]));
-            self.cluster.server.cluster.replica_peer_count = random.pick_item(&[2, 3, 3, 3]);
         }
     }
 }

@@ -10,17 +10,16 @@ use std::time::Duration;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use snapdisk_api::ServerState;
+use snapdisk_format::ReplicaId;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::replication::ReplicaMember;
-use snapdisk_format::{Feature, ReplicaId};
-use snapdisk_log::PEER_COUNT;
 use snapdisk_log::replication::{ReplicaCandidate, ReplicaProvider};
 use snapdisk_replica::ReplicaClient;
 use snapdisk_runtime::Instant;
 use snapdisk_volume::Engine;
 
 use self::avoidance::Avoidance;
-use self::ranking::{PeerLoad, Rank, choose_peers, prefer_successors};
+use self::ranking::{PEER_COUNT, PeerLoad, Rank, choose_peers, prefer_successors};
 use crate::membership::{Membership, iterate_ring};
 use crate::node::Node;
 use crate::peers::Peers;
@@ -86,7 +85,7 @@ impl ReplicaSets {
             self.state.lock().unusable_replicas.retain(is_current);
             let loads = join_all(members.iter().map(|member| self.poll_peer(member))).await;
             let is_optimal = self.are_closest_successors(&members)
-                && loads.into_iter().flatten().all(|load| load <= members.len() as u64);
+                && loads.into_iter().flatten().all(|load| load <= PEER_COUNT as u64);
             if !is_optimal && runtime.now() >= search_time {
                 let is_changing = self.rebalance_set(&members).await;
                 // The jitter keeps several owners from moving to the same server at once. After such
@@ -145,11 +144,10 @@ impl ReplicaSets {
         let loads = self.sample_loads(&[]).await;
         let Some(peers) = self.select_peers(&loads) else { return false };
         // A current peer wins a tie, so each new one is better. One that has not responded has no rank.
-        let is_improvement =
-            |peer: &&PeerLoad| !peer.is_current && (peer.rank.has_slot() || compares_loads);
-        let is_better = loads.iter().filter(|load| load.is_current).count() == members.len()
-            && peers.len() >= members.len()
-            && (peers.len() > members.len() || peers.iter().any(is_improvement))
+        let is_better = loads.iter().filter(|load| load.is_current).count() == PEER_COUNT
+            && peers
+                .iter()
+                .any(|peer| !peer.is_current && (peer.rank.has_slot() || compares_loads))
             && peers.iter().all(|peer| peer.rank != Rank::Avoided);
         if is_better {
             self.node.runtime.mark_coverage("replica_set_rebalanced");
@@ -168,10 +166,9 @@ impl ReplicaSets {
             return false;
         }
         let loads = self.sample_loads(&slow_peers).await;
-        let has_replacement = self.select_peers(&loads).is_some_and(|peers| {
-            peers.len() >= self.node.list_replica_peers().len()
-                && peers.iter().all(|peer| peer.rank != Rank::Avoided)
-        });
+        let has_replacement = self
+            .select_peers(&loads)
+            .is_some_and(|peers| peers.iter().all(|peer| peer.rank != Rank::Avoided));
         if has_replacement {
             let servers = Vec::from_iter(slow_peers.iter().map(|peer| &peer.name));
             tracing::warn!(?servers, "replacing peers whose responses are repeatedly late");
@@ -192,9 +189,8 @@ impl ReplicaSets {
             server: self.node.get_latest_engine().get_incarnation().clone(),
             failure_domain: self.node.get_failure_domain().to_owned(),
         };
-        let loads = self.sample_loads(&[]).await;
-        let peers = self.select_peers(&loads)?.into_iter().map(|peer| peer.candidate.clone());
-        let peers: Vec<_> = peers.collect();
+        let peers =
+            self.select_peers(&self.sample_loads(&[]).await)?.map(|peer| peer.candidate.clone());
         self.state.lock().chosen_peers = peers.iter().map(|peer| peer.server.clone()).collect();
         Some([owner].into_iter().chain(peers).collect())
     }
@@ -218,24 +214,16 @@ impl ReplicaSets {
         }
     }
 
-    fn select_peers<'a>(&self, loads: &'a [PeerLoad]) -> Option<Vec<&'a PeerLoad>> {
-        let peers = choose_peers(self.node.get_failure_domain(), loads, self.get_max_peer_count())?;
-        let servers = peers.iter().map(|peer| peer.candidate.server.clone());
-        self.state.lock().best_peers = servers.collect();
+    fn select_peers<'a>(&self, loads: &'a [PeerLoad]) -> Option<[&'a PeerLoad; PEER_COUNT]> {
+        let peers = choose_peers(self.node.get_failure_domain(), loads)?;
+        self.state.lock().best_peers = peers.map(|peer| peer.candidate.server.clone()).into();
         Some(peers)
-    }
-
-    fn get_max_peer_count(&self) -> usize {
-        match self.node.store.is_feature_active(Feature::ThirdReplicaPeer) {
-            true => self.node.config.replica_peer_count,
-            false => PEER_COUNT,
-        }
     }
 
     fn are_closest_successors(&self, peers: &[ReplicaMember]) -> bool {
         let own_log = self.node.get_latest_engine().get_incarnation().log;
         iterate_ring(&self.membership.get_members(), own_log)
-            .take(self.get_max_peer_count())
+            .take(PEER_COUNT)
             .all(|successor| peers.iter().any(|peer| peer.server.address == successor.address))
     }
 
@@ -257,12 +245,10 @@ impl ReplicaSets {
         let mut sample: Vec<_> = others.extract_if(.., is_known).collect();
         let (mut loads, other_loads) =
             futures::join!(self.query_loads(&successors), self.query_loads(&sample));
-        let (own_domain, max_peer_count) =
-            (self.node.get_failure_domain(), self.get_max_peer_count());
-        prefer_successors(own_domain, &mut loads, max_peer_count);
+        prefer_successors(self.node.get_failure_domain(), &mut loads);
         loads.extend(other_loads);
-        let peers = choose_peers(own_domain, &loads, max_peer_count).unwrap_or_default();
-        if peers.iter().filter(|peer| peer.rank.has_slot()).count() < max_peer_count {
+        let peers = choose_peers(self.node.get_failure_domain(), &loads);
+        if !peers.is_some_and(|peers| peers.iter().all(|peer| peer.rank.has_slot())) {
             sample.clear();
             for _ in 0..SAMPLE_COUNT.min(others.len()) {
                 let index = self.node.runtime.random_u64() % others.len() as u64;
@@ -270,7 +256,7 @@ impl ReplicaSets {
             }
             loads.extend(self.query_loads(&sample).await);
         }
-        if choose_peers(own_domain, &loads, max_peer_count).is_none() {
+        if choose_peers(self.node.get_failure_domain(), &loads).is_none() {
             slow_servers.truncate(SAMPLE_COUNT);
             loads.extend(self.query_loads(&slow_servers).await);
         }
@@ -296,7 +282,6 @@ impl ReplicaSets {
             } else {
                 Rank::from_replica_count(
                     status.peer_replica_count.saturating_sub(is_current.into()),
-                    current_peers.len().max(PEER_COUNT),
                 )
             };
             let candidate =

@@ -92,7 +92,7 @@ pub struct Tail {
     pub entry_sizes: Vec<u64>,
     /// Acknowledged records may be missing, because an operator has declared their disks lost.
     pub is_lossy: bool,
-    /// The sealed members' grants may last this long after the change to `Closed`.
+    /// The sealed member's grant may last this long after the change to `Closed`.
     #[serde(default)]
     pub remaining_grant_milliseconds: u64,
     /// Covers all entries, and has the number [`EntryNumber::MIN_TAIL`].

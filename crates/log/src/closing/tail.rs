@@ -15,7 +15,7 @@ use snapdisk_replica::GRANT_DURATION;
 use snapdisk_runtime::{Runtime, add_max_clock_drift};
 use snapdisk_store::{PutOutcome, Store};
 
-use crate::quorums::{Quorums, SealOutcome};
+use crate::quorums::Quorums;
 
 /// An entry of a tail ends with the record that reaches this size.
 const TAIL_ENTRY_BYTES: usize = 1 << 20;
@@ -115,72 +115,63 @@ pub(crate) async fn recover_tail<S: ReplicaSealer>(
     }
     let (set, members) = (&replication.set, &replication.set.members);
     let quorums = Quorums::new(members.len());
+    let is_lost = |member: &ReplicaMember| replication.is_lost(member);
     let mut responses = FuturesUnordered::new();
-    for (index, member) in members.iter().enumerate() {
-        responses.push(async move { (index, sealer.seal_replica(member).await) });
+    for member in members {
+        responses.push(async move { (member, sealer.seal_replica(member).await) });
     }
-    let (mut outcomes, mut copies) = (vec![SealOutcome::NoResponse; members.len()], Vec::new());
-    loop {
-        while !quorums.is_covered_by_complete_copies(&outcomes)
-            && let Some((index, response)) = responses.next().await
-        {
-            match response {
-                Ok(Some(copy)) => {
-                    outcomes[index] = classify_copy(copy.condition);
-                    copies.push((index, copy));
-                }
-                Ok(None) => {
-                    runtime.mark_coverage("sealed_replica_unknown");
-                    outcomes[index] = SealOutcome::NoIntactCopy;
-                }
-                Err(error) => {
-                    let server = &members[index].server.name;
-                    tracing::debug!(%log, server, %error, "cannot seal a replica");
+    let (mut copies, mut failed_members) = (Vec::new(), Vec::new());
+    while let Some((member, response)) = responses.next().await {
+        match response {
+            // The tail comes from this member alone, so one seal has to be a quorum.
+            Ok(Some(copy)) if copy.condition == CopyCondition::Complete && quorums.is_sealed(1) => {
+                let remaining_grant_milliseconds = convert_to_milliseconds(copy.remaining_grant);
+                match upload_tail(runtime, store, log, member, copy.reader).await? {
+                    Some(tail) => return Ok(Tail { remaining_grant_milliseconds, ..tail }),
+                    None => failed_members.push(member),
                 }
             }
+            Ok(Some(copy)) => copies.push((member, copy)),
+            Ok(None) => runtime.mark_coverage("sealed_replica_unknown"),
+            Err(error) => {
+                tracing::debug!(%log, server = member.server.name, %error, "cannot seal a replica");
+                failed_members.push(member);
+            }
         }
-        let awaited =
-            quorums.list_awaited_members(&outcomes, |it| replication.is_lost(&members[it]));
-        if !awaited.is_empty() {
-            return Err(CloseError::from_members(set, awaited.iter().map(|&it| &members[it])));
+    }
+    // Any two disks may be old, so only the longest of all copies has every acknowledged record.
+    failed_members.retain(|member| !is_lost(member));
+    if !failed_members.is_empty() {
+        return Err(CloseError::from_members(set, failed_members));
+    }
+    copies.sort_by_key(|(_, copy)| (copy.end, copy.condition));
+    loop {
+        let intact_copies = copies.iter().filter(|it| it.1.condition != CopyCondition::Damaged);
+        let intact_members = Vec::from_iter(intact_copies.map(|&(member, _)| member));
+        let is_lossy = intact_members.is_empty();
+        // No second copy would reveal the rollback of a sole one, so only an operator may accept it.
+        let is_awaited = |it: &&ReplicaMember| !is_lost(it) && !intact_members.contains(it);
+        let awaited_members = Vec::from_iter(members.iter().filter(is_awaited));
+        if !quorums.can_detect_rollback(intact_members.len()) && !awaited_members.is_empty() {
+            return Err(CloseError::from_members(set, awaited_members));
         }
-        let is_lossy = quorums.is_lossy(&outcomes);
-        let is_covered = quorums.is_covered_by_complete_copies(&outcomes);
-        let is_complete = |copy: &ReplicaCopy<_>| copy.condition == CopyCondition::Complete;
-        let grants = copies.iter().filter(|it| is_complete(&it.1)).map(|it| it.1.remaining_grant);
-        let remaining_grant_milliseconds =
-            convert_to_milliseconds(grants.max().unwrap_or_default());
-        copies.sort_by_key(|(_, copy)| (is_covered && is_complete(copy), copy.end, copy.condition));
-        let Some((index, copy)) = copies.pop() else {
+        let Some((member, copy)) = copies.pop() else {
             return Ok(Tail { is_lossy, ..Tail::new(runtime.random_u64()) });
         };
-        let (member, is_sole_response) = (&members[index], is_covered && copies.is_empty());
-        if !is_covered {
-            runtime.mark_coverage("tail_read_from_restarted_member");
-        } else if copies.iter().any(|(_, other)| is_complete(other) && other.end < copy.end) {
-            runtime.mark_coverage("tail_read_from_longer_complete_copy");
-        }
+        runtime.mark_coverage("tail_read_from_restarted_member");
         let mut tail = upload_tail(runtime, store, log, member, copy.reader).await?;
         // The member closes its connection if a slower one has delayed the read for too long.
         if tail.is_none()
-            && !is_sole_response
             && let Ok(Some(next)) = sealer.seal_replica(member).await
             && next.end == copy.end
         {
             tail = upload_tail(runtime, store, log, member, next.reader).await?;
         }
         match tail {
-            Some(tail) => return Ok(Tail { is_lossy, remaining_grant_milliseconds, ..tail }),
-            None => outcomes[index] = SealOutcome::NoResponse,
+            Some(tail) => return Ok(Tail { is_lossy, ..tail }),
+            None if is_lost(member) => {}
+            None => return Err(CloseError::from_members(set, [member])),
         }
-    }
-}
-
-fn classify_copy(condition: CopyCondition) -> SealOutcome {
-    match condition {
-        CopyCondition::Damaged => SealOutcome::NoIntactCopy,
-        CopyCondition::Restarted => SealOutcome::RestartedCopy,
-        CopyCondition::Complete => SealOutcome::CompleteCopy,
     }
 }
 

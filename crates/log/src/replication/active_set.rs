@@ -18,8 +18,7 @@ use crate::interface::LogBatch;
 use crate::ownership::RoundNumber;
 use crate::quorums::Quorums;
 
-/// A member gets no record while it has this much that is neither fsynced nor trimmed. Streaming
-/// pauses while that leaves no quorum.
+/// Streaming pauses while any member has this much that is neither fsynced nor trimmed.
 const WINDOW_BYTES: usize = 16 << 20;
 /// A larger batch pauses the stream until it is stored. A write of the maximum size is smaller, and
 /// the rest of a record is for the layout and the checksums.
@@ -36,8 +35,6 @@ pub(super) struct ActiveSet {
     streamed_end: Option<RecordNumber>,
     /// Each record that a member has not acknowledged, with the time at which it was sent.
     send_times: VecDeque<(RecordNumber, Instant)>,
-    /// A quorum has acknowledged each earlier record.
-    committed_end: RecordNumber,
     /// The confirmation whose heartbeats are in flight.
     pending_round: Option<RoundNumber>,
     peer_lag: PeerLag,
@@ -49,42 +46,6 @@ struct Member {
     acknowledged_end: RecordNumber,
     /// A grant with at least this expiry confirms `pending_round`.
     confirming_expiry: Instant,
-    /// The first record that a quorum has been sent without this member, whose window was full.
-    first_omitted: Option<RecordNumber>,
-}
-
-impl Member {
-    fn has_room(&self) -> bool {
-        self.stream.get_queued_bytes() < WINDOW_BYTES
-    }
-
-    fn can_receive_next_record(&self) -> bool {
-        self.first_omitted.is_none() && self.has_room()
-    }
-
-    /// `record` is `None` if it was stored while the window was full.
-    fn send_record(&self, number: RecordNumber, record: Option<Bytes>) {
-        if record.is_none() {
-            // A stream skips a trimmed record.
-            self.stream.trim(RecordNumber(number.0 + 1));
-        }
-        self.stream.append(number, record.unwrap_or_default());
-    }
-
-    /// Sends the omitted records below `streamed_end`. An evicted one waits until it is stored,
-    /// since the replica must have no gap among the unstored records.
-    fn send_omitted_records(&mut self, log: &Log, backlog: &Backlog, streamed_end: RecordNumber) {
-        while let Some(number) = self.first_omitted
-            && self.has_room()
-            && !backlog.may_be_evicted(number)
-        {
-            self.send_record(number, backlog.get_batch(number).map(|it| encode_record(log, it)));
-            self.first_omitted = Some(RecordNumber(number.0 + 1)).filter(|&it| it < streamed_end);
-            if self.first_omitted.is_none() {
-                log.runtime.mark_coverage("omitted_records_sent");
-            }
-        }
-    }
 }
 
 impl ActiveSet {
@@ -93,7 +54,6 @@ impl ActiveSet {
             stream: Arc::new(stream),
             acknowledged_end: RecordNumber(0),
             confirming_expiry: Instant::default(),
-            first_omitted: None,
         };
         let members = streams.into_iter().map(create_member).collect();
         Self {
@@ -103,7 +63,6 @@ impl ActiveSet {
             members,
             streamed_end: None,
             send_times: VecDeque::new(),
-            committed_end: RecordNumber(0),
             pending_round: None,
         }
     }
@@ -112,9 +71,8 @@ impl ActiveSet {
         &self.members[0].stream
     }
 
-    /// Reports whether each quorum has a member whose stream has failed.
-    pub fn has_lost_quorum(&self) -> bool {
-        !self.quorums.has_quorum(self.members.iter().map(|member| !member.stream.is_failed()))
+    pub fn has_failed_member(&self) -> bool {
+        self.members.iter().any(|member| member.stream.is_failed())
     }
 
     /// Returns the time until which a quorum has granted the owner a lease.
@@ -141,10 +99,9 @@ impl ActiveSet {
         }
     }
 
-    /// Returns when the oldest record that no quorum has acknowledged was sent.
+    /// Returns when the oldest record that a member has not acknowledged was sent.
     pub fn get_oldest_send_time(&self) -> Option<Instant> {
-        let index = self.send_times.partition_point(|&(number, _)| number < self.committed_end);
-        self.send_times.get(index).map(|&(_, sent_at)| sent_at)
+        self.send_times.front().map(|&(_, sent_at)| sent_at)
     }
 
     /// Returns the servers that have failed or stalled. Records sent after `cutoff` do not count.
@@ -190,9 +147,8 @@ impl ActiveSet {
     pub fn send_records(&mut self, log: &Log, backlog: &Backlog) {
         // A new set starts with all unstored records, since a tail must continue the entries.
         let mut number = self.streamed_end.unwrap_or(backlog.get_start());
-        self.members.iter_mut().for_each(|it| it.send_omitted_records(log, backlog, number));
         while number < backlog.get_end()
-            && self.quorums.has_quorum(self.members.iter().map(Member::can_receive_next_record))
+            && self.members.iter().all(|member| member.stream.get_queued_bytes() < WINDOW_BYTES)
         {
             let batch = backlog.get_batch(number);
             if batch.is_some_and(|batch| batch.get_inline_bytes() > MAX_STREAMED_BATCH_BYTES) {
@@ -203,12 +159,12 @@ impl ActiveSet {
                 self.send_times.push_back((number, log.runtime.now()));
             }
             // The owner's replica is last, since the peers have the longer path.
-            for member in self.members.iter_mut().rev() {
-                if member.can_receive_next_record() {
-                    member.send_record(number, record.clone());
-                } else {
-                    member.first_omitted.get_or_insert(number);
+            for Member { stream, .. } in self.members.iter().rev() {
+                if record.is_none() {
+                    // It was stored while the window was full. A stream skips a trimmed record.
+                    stream.trim(RecordNumber(number.0 + 1));
                 }
+                stream.append(number, record.clone().unwrap_or_default());
             }
             number.0 += 1;
             self.streamed_end = Some(number);
@@ -229,10 +185,9 @@ impl ActiveSet {
         let member = &mut self.members[index];
         member.acknowledged_end = member.acknowledged_end.max(end);
         let ends = self.members.iter().map(|member| member.acknowledged_end);
-        let common_end = ends.clone().min().unwrap_or_default();
-        while self.send_times.pop_front_if(|(number, _)| *number < common_end).is_some() {}
-        self.committed_end = self.quorums.find_committed_end(ends);
-        self.committed_end
+        let committed_end = self.quorums.find_committed_end(ends);
+        while self.send_times.pop_front_if(|(number, _)| *number < committed_end).is_some() {}
+        committed_end
     }
 
     /// The log state proves the entries of the records below `end`. Until then members keep stored
@@ -249,7 +204,7 @@ impl ActiveSet {
 
     fn trim_member(&self, member: &Member, end: RecordNumber) {
         // The first record of a stream trims all earlier ones.
-        if let Some(streamed_end) = member.first_omitted.or(self.streamed_end) {
+        if let Some(streamed_end) = self.streamed_end {
             member.stream.trim(end.min(streamed_end));
         }
     }

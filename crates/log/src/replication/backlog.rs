@@ -59,11 +59,6 @@ impl Backlog {
         Some(batch)
     }
 
-    /// Reports whether record `number` is not stored, and its blocks may not be in memory.
-    pub fn may_be_evicted(&self, number: RecordNumber) -> bool {
-        (self.start..self.evicted.end.max(self.encoded.start)).contains(&number)
-    }
-
     /// Takes due batches from the sources of `log`. Their entry is decided now, so that each source
     /// holds the trim point before any of its records is acknowledged.
     pub fn append_batches(&mut self, log: &Log) {

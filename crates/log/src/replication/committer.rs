@@ -1,4 +1,4 @@
-//! The commit path: a record is acknowledged by a quorum of the set or by the store, whichever
+//! The commit path: a record is acknowledged by all members of the set or by the store, whichever
 //! has it first.
 
 use std::ops::Range;
@@ -28,7 +28,7 @@ use crate::writer::EntryQueue;
 const ENTRY_DELAY: Duration = Duration::from_millis(250);
 /// With that delay and a round trip, a write is still stored within half a second.
 const PACED_UPLOAD_DURATION: Duration = Duration::from_millis(100);
-/// Entries are sent without that delay while a quorum's acknowledgement takes longer than this.
+/// Entries are sent without that delay while a member's acknowledgement takes longer than this.
 const FALLBACK_DELAY: Duration = Duration::from_millis(20);
 /// An acknowledgement counts as missing after this long.
 const OVERDUE_AGE: Duration = Duration::from_millis(100);
@@ -247,7 +247,7 @@ impl Committer {
         }
     }
 
-    /// Returns `false` if no further record is acknowledged.
+    /// Returns `false` if no further record is on all members.
     fn evict_next_records(&self) -> bool {
         let state = &mut *self.state.lock();
         let LogPositions { stored, acknowledged, .. } = self.log.get_positions();
@@ -322,7 +322,7 @@ impl Committer {
     fn is_store_awaited(&self) -> bool {
         let (State { backlog, set, .. }, now) = (&*self.state.lock(), self.log.runtime.now());
         let is_slow = |set: &ActiveSet| {
-            set.has_lost_quorum()
+            set.has_failed_member()
                 || set.get_oldest_send_time().is_some_and(|time| now - time >= FALLBACK_DELAY)
         };
         set.as_ref().is_none_or(is_slow)
@@ -346,7 +346,7 @@ impl Committer {
         }
         let is_urgent = self.has_full_entry(backlog) || *self.is_memory_needed.lock();
         Some(match set {
-            Some(set) if !is_urgent && !set.has_lost_quorum() => {
+            Some(set) if !is_urgent && !set.has_failed_member() => {
                 let fallback_time = set.get_oldest_send_time().unwrap_or(now) + FALLBACK_DELAY;
                 fallback_time.min(entry.created_at + ENTRY_DELAY)
             }

@@ -37,7 +37,7 @@ pub struct ReplicationStatus {
     pub log: LogId,
     /// The set through which the log acknowledges records.
     pub set: Option<ReplicaSet>,
-    /// The total of records that a quorum of a set had before the store did.
+    /// The total of records that all members of a set had before the store did.
     pub replica_commit_count: u64,
     /// The total of records that were acknowledged through the store.
     pub store_commit_count: u64,

@@ -43,7 +43,7 @@ async fn set_durability(
     cluster.nodes[1].call(call).await.unwrap().durability
 }
 
-pub async fn connect_replicated_volume(cluster: &Cluster, index: usize) -> Client {
+async fn connect_replicated_volume(cluster: &Cluster, index: usize) -> Client {
     let manifest = cluster.create_volume(&format!("v{index}")).await;
     set_durability(cluster, 0, &manifest.name, Replicated).await;
     cluster.connect(index, &get_write_back_name(&manifest)).await

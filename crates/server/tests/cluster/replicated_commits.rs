@@ -2,7 +2,6 @@
 
 mod outages;
 mod replica_disks;
-mod third_peer;
 
 use std::time::Duration;
 
@@ -34,10 +33,6 @@ fn use_small_buffer(config: &mut ServerConfig) {
 
 /// Connects to a new volume on server 0, and waits for that server's set.
 async fn connect_volume(cluster: &Cluster) -> Client {
-    connect_volume_with_peers(cluster, 2).await
-}
-
-async fn connect_volume_with_peers(cluster: &Cluster, peer_count: usize) -> Client {
     let durability = Some(DurabilityClass::Replicated);
     let request = CreateVolumeRequest {
         name: VOLUME.into(),
@@ -52,7 +47,7 @@ async fn connect_volume_with_peers(cluster: &Cluster, peer_count: usize) -> Clie
     let client = cluster.connect(0, &export_name).await;
     // A set takes two CASes, of which the first can wait for a lease renewal.
     cluster.sleep(0.2).await;
-    assert_eq!(get_replication(cluster).peers.len(), peer_count);
+    assert_eq!(get_replication(cluster).peers.len(), 2);
     client
 }
 

@@ -70,10 +70,7 @@ pub struct Settings {
     /// The size of the file in --replica-dir [default: 4GiB]
     #[arg(long, value_name = "SIZE")]
     pub replica_disk: Option<Size>,
-    /// The peers in this server's replica set: 2, or 3 to commit without the slowest [default: 2]
-    #[arg(long, value_name = "COUNT")]
-    pub replica_peers: Option<usize>,
-    /// The same for servers that can fail together; a replica set has one server of each [default: HOSTNAME]
+    /// The same for servers that can fail together; a replica set spans three [default: HOSTNAME]
     #[arg(long, value_name = "NAME")]
     pub failure_domain: Option<String>,
     /// The memory for cached blocks and maps [default: 256MiB]
@@ -272,8 +269,6 @@ impl Settings {
             cluster.confirming_peer_count = count;
         }
         cluster.rebalance_interval.take_if(|_| self.rebalancing == Some(false));
-        let replica_peers = check_range("replica-peers", self.replica_peers, 2..=3)?;
-        cluster.replica_peer_count = replica_peers.unwrap_or(cluster.replica_peer_count);
         let failure_domain = self.failure_domain.as_deref().unwrap_or(&host).trim();
         validate_name("failure domain", failure_domain)?;
         // Two spellings of one domain must not count as two domains.

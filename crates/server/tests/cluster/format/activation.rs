@@ -224,30 +224,6 @@ fn default_durability_is_refused_until_the_activation() {
 }
 
 #[test]
-fn replica_set_gets_a_third_peer_only_after_the_activation() {
-    let configure = |config: &mut ServerConfig| {
-        configure_server(config);
-        config.cluster.failure_domain = Some(config.name.clone());
-        config.cluster.replica_peer_count = 3;
-    };
-    run_configured_cluster(0, configure, async |cluster| {
-        let old_server = start_old_server(cluster).await;
-        for index in 0..4 {
-            add_node(cluster, index).await;
-        }
-        let _client = crate::replica_sets::connect_replicated_volume(cluster, 0).await;
-        let count_peers = || cluster.nodes[0].server.get_statistics().replication.peers.len();
-        cluster.sleep(20.0).await;
-        assert_eq!(count_peers(), 2);
-        old_server.engine.fence();
-        drop(old_server);
-        cluster.network.close_sockets(OLD_ADDRESS);
-        cluster.wait_until(async || count_peers() == 3).await;
-        assert_eq!(get_status(cluster).await.format_version, FORMAT_VERSION);
-    });
-}
-
-#[test]
 fn unreachable_old_server_delays_the_activation_only_until_a_timeout() {
     run_configured_cluster(0, configure_server, async |cluster| {
         let old_server = start_old_server(cluster).await;

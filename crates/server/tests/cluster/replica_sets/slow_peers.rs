@@ -148,24 +148,6 @@ fn set_stays_if_the_owner_stalls_or_no_other_server_exists() {
 }
 
 #[test]
-fn third_peer_hides_a_stalling_peer_from_its_first_stall() {
-    let configure = |config: &mut ServerConfig| {
-        configure_server(config);
-        config.cluster.replica_peer_count = 3;
-    };
-    for &pattern in &STALL_PATTERNS[..2] {
-        // No fifth server can replace the peer, so no change of the set delays a commit.
-        run_configured_cluster(4, configure, async |cluster| {
-            let (client, peer_index) = connect_owner(cluster).await;
-            let commits = measure_commits(cluster, &client, 10);
-            let latencies = run_with_periodic_stalls(cluster, peer_index, pattern, commits).await;
-            let max_latency = latencies[latencies.len() - 1];
-            assert!(max_latency < MAX_UNDISTURBED_LATENCY, "{pattern:?}: {max_latency:?}");
-        });
-    }
-}
-
-#[test]
 fn stalls_of_all_servers_cause_few_set_changes() {
     // The last value limits the replacements. In 60 s, the backoff allows each of six owners four.
     for (stall_milliseconds, max_interval, max_count) in

@@ -1,4 +1,4 @@
-//! Any faults of all members lose no saved write while at most two of their disks lose data.
+//! Any faults of all three members lose no saved write while one of their disks stays intact.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -81,15 +81,11 @@ impl Round<'_> {
         let old_members = cluster.store.list_replica_members();
         runtime.sleep(runtime.random_duration(Duration::from_secs(1))).await;
         let intact_index = random.draw_index(set.members.len());
-        let second_index = (intact_index + 1 + random.draw_index(3)) % set.members.len();
-        let is_intact = |index| {
-            index == intact_index || (index == second_index && set.count_optional_peers() > 0)
-        };
         let is_disk_full = random.draw_bool(0.4);
         self.delay_commits(&set, &set.members[intact_index], is_disk_full).await;
 
         let common_fault = random.pick_item(&MemberFault::WITH_DATA_LOSS);
-        let draw_fault = |index| match is_intact(index) || random.draw_bool(0.15) {
+        let draw_fault = |index| match index == intact_index || random.draw_bool(0.15) {
             true => random.pick_item(&MemberFault::WITH_INTACT_DISK),
             false if random.draw_bool(0.6) => common_fault,
             false => random.pick_item(&MemberFault::WITH_DATA_LOSS),
@@ -98,10 +94,8 @@ impl Round<'_> {
         let member_faults = || set.members.iter().zip(faults.iter().copied());
         let destroyed_nodes = member_faults().filter(|(_, it)| *it == MemberFault::Destruction);
         let destroyed_nodes: Vec<_> = destroyed_nodes.map(|(node, _)| node).collect();
-        // A takeover must need no operator if each quorum has a replica in its creating process.
-        let running_count = faults.iter().filter(|fault| fault.keeps_process()).count();
-        let needs_operator =
-            !faults[0].keeps_process() && running_count <= set.count_optional_peers();
+        // One replica in its creating process suffices, so that takeover must need no operator.
+        let needs_operator = !faults.iter().any(|fault| fault.keeps_process());
         let lost_nodes = destroyed_nodes.iter().filter(|_| needs_operator);
         let lost_names: Vec<_> = lost_nodes.map(|node| node.name.clone()).collect();
         // A sole restarted copy also needs the operator, for the two members that run without theirs.

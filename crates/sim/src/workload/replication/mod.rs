@@ -22,8 +22,6 @@ use crate::cluster::{CLIENT_HOST, Node};
 
 const BLOCK_COUNT: u64 = 4;
 const VOLUME_BYTES: u32 = (BLOCK_COUNT * BLOCK_BYTES) as u32;
-/// A commit is on the owner and two peers.
-const QUORUM_SIZE: usize = 3;
 /// Unless a store request still hangs, every owner replaces its stopped members within this time.
 const SET_REPAIR_DURATION: Duration = Duration::from_secs(3);
 
@@ -37,13 +35,6 @@ struct Round<'a> {
 struct ObservedSet {
     log: LogId,
     members: Vec<Arc<Node>>,
-}
-
-impl ObservedSet {
-    /// Returns the number of members that a commit does not need.
-    fn count_optional_peers(&self) -> usize {
-        self.members.len() - QUORUM_SIZE
-    }
 }
 
 impl Workload {

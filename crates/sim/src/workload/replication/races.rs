@@ -1,7 +1,5 @@
 //! Faults at the steps of a set change or a takeover, which a fault at a random time rarely hits.
 
-mod lagging_peers;
-
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,9 +45,6 @@ impl Round<'_> {
         let healed_config = owner.store.get_config();
         let race = Race { round: self, cluster, set, owner, takers, healed_config };
         let faults = async {
-            if race.set.count_optional_peers() > 0 && cluster.random.draw_bool(0.5) {
-                return race.take_over_with_lagging_peers().await;
-            }
             match cluster.random.draw_index(19) {
                 0 => race.crash_after_set_change().await,
                 1..=3 => race.delay_set_change().await,
@@ -180,13 +175,13 @@ impl Race<'_> {
         self.restart_server(select_all(uploads).await.0);
     }
 
-    /// Two members return with old disks, long before those that have the last records.
+    /// Two members return with old disks, long before the only one that has the last records.
     async fn roll_back_two_members(&self) {
-        let (others, intact) = self.set.members.split_at(2);
+        let (intact, others) = self.set.members.split_last().expect("a set has members");
         let images = Vec::from_iter(others.iter().map(|node| node.replica_file.get_image()));
         self.fail_puts(&self.owner, keys::get_log_entry_prefix(self.set.log));
         self.sleep(CLIENT_DURATION).await;
-        intact.iter().for_each(|node| self.cluster.crash_server(node, CrashKind::Kill));
+        self.cluster.crash_server(intact, CrashKind::Kill);
         for (node, image) in others.iter().zip(images) {
             self.cluster.crash_server(node, CrashKind::Kill);
             node.replica_file.set_image(image);
@@ -194,7 +189,7 @@ impl Race<'_> {
         }
         self.owner.store.set_config(self.healed_config.clone());
         self.sleep(STEP_DURATION * 3).await;
-        intact.iter().for_each(|node| drop(self.cluster.start_server(node)));
+        drop(self.cluster.start_server(intact));
     }
 
     /// The owner and one peer lose the store and all other servers.

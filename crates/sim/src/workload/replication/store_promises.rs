@@ -65,11 +65,6 @@ impl Round<'_> {
         let healed_config = cluster.nodes[0].store.get_config();
         let outage_config = FaultConfig { is_unavailable: true, ..healed_config.clone() };
         cluster.nodes.iter().for_each(|node| node.store.set_config(outage_config.clone()));
-        // A set of four also commits and confirms without one peer.
-        let set = self.find_set().filter(|set| set.count_optional_peers() > 0);
-        let paused_peer =
-            set.map(|set| set.members[1 + cluster.random.draw_index(3)].get_process());
-        paused_peer.iter().for_each(|peer| peer.pause());
         for index in 0..OUTAGE_WRITE_COUNT + OVERFLOW_WRITE_COUNT {
             let is_required = are_limits_sufficient && index < OUTAGE_WRITE_COUNT;
             if index < OUTAGE_WRITE_COUNT {
@@ -83,10 +78,6 @@ impl Round<'_> {
             drop(client.read(index % BLOCK_COUNT * BLOCK_BYTES, BLOCK_BYTES as u32));
         }
         cluster.nodes.iter().for_each(|node| node.store.set_config(healed_config.clone()));
-        if let Some(peer) = paused_peer {
-            peer.resume();
-            runtime.mark_coverage("peer_paused_in_outage");
-        }
         if are_limits_sufficient {
             runtime.mark_coverage("client_committed_in_outage");
         }
@@ -97,15 +88,13 @@ impl Round<'_> {
         let client = self.write_through_set().await;
         let Some(set) = self.find_set() else { return };
         let count_moves = || cluster.simulation.get_event_count("volume_moved");
-        let initial_move_count = count_moves();
-        let peers = set.members[1..=1 + set.count_optional_peers()].iter();
-        let peers: Vec<_> = peers.map(|peer| peer.get_process()).collect();
-        peers.iter().for_each(|peer| peer.pause());
+        let (peer, initial_move_count) = (set.members[1].get_process(), count_moves());
+        peer.pause();
         // A checkpoint for each flush, behind a running one, takes the most round trips.
         let round_trip = cluster.config.store.latency + cluster.config.store.jitter;
         let timeout = MAX_FALLBACK_DELAY + round_trip * 10;
         let result = runtime.timeout(timeout, self.write_block(&client)).await;
-        peers.iter().for_each(|peer| peer.resume());
+        peer.resume();
         runtime.sleep(RETRY_DELAY * 10).await;
         assert!(
             result.unwrap_or(false) || count_moves() > initial_move_count,
@@ -121,18 +110,10 @@ impl Round<'_> {
         let _client = self.write_and_wait_for_upload().await;
         let get_manifest = || cluster.store.find_manifest(&self.name).expect("the volume exists");
         let before = get_manifest();
-        // The remaining peer of a set of four may lack a commit of the other three members.
-        let set = self.find_set().filter(|set| set.count_optional_peers() > 0);
-        let intact_name = set.map(|set| set.members[1 + cluster.random.draw_index(3)].name.clone());
-        tracing::info!(
-            intact_name,
-            "every server loses power, and every other one its replica disk"
-        );
+        tracing::info!("every server loses power and its replica disk");
         for node in &cluster.nodes {
             cluster.crash_server(node, CrashKind::PowerLoss);
-            if intact_name.as_ref() != Some(&node.name) {
-                node.replica_file.set_image(DiskImage::default());
-            }
+            node.replica_file.set_image(DiskImage::default());
         }
         join_all(cluster.nodes.iter().map(|node| cluster.start_server(node))).await;
         self.run_with_all_servers_lost(self.verify_volume()).await;
