@@ -248,7 +248,8 @@ async fn volume_recover_keeps_the_writes_before_a_lost_log_entry() {
     let store =
         connect_shard(&create_config(Cluster::STORE, &cluster.store_url), SECRET_KEY).backend;
     let objects = store.list("logs/", None).await.unwrap().objects;
-    let [.., last_entry, log_state] = &objects[..] else { panic!("no log entry in {objects:?}") };
+    let find_last = |part| objects.iter().rfind(|object| object.key.contains(part)).unwrap();
+    let (last_entry, log_state) = (find_last("/entries/"), find_last("/state"));
     // The second renewal starts after the writes, so it records that they are committed.
     let get_etag = async || store.get(&log_state.key, None).await.unwrap().etag;
     for _ in 0..2 {
