@@ -35,8 +35,7 @@ impl Client {
 
     /// Unlike [`Self::get_volume`], it sends no LIST to the object store.
     pub async fn get_volume_without_space(&self, name: &str) -> Result<VolumeInfo> {
-        let request = GetVolumeRequest { without_space: true };
-        self.send_query(Method::GET, &get_volume_path(name, "")?, &request).await
+        self.get_with_header(&get_volume_path(name, "")?, crate::WITHOUT_SPACE_HEADER).await
     }
 
     pub async fn resize_volume(

@@ -35,3 +35,6 @@ pub const VOLUME_ID_HEADER: &str = "snapdisk-volume-id";
 /// The HTTP header whose value `true` makes a new volume or snapshot temporary, so that garbage
 /// collection deletes it. A server of an earlier release ignores a header, but refuses a field.
 pub const TEMPORARY_HEADER: &str = "snapdisk-temporary";
+
+/// The HTTP header whose value `true` omits a volume's `space`, whose measurement lists its objects.
+pub const WITHOUT_SPACE_HEADER: &str = "snapdisk-without-space";

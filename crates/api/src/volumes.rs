@@ -108,14 +108,6 @@ pub struct ResizeVolumeRequest {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
-#[serde(default)]
-#[into_params(parameter_in = Query)]
-pub struct GetVolumeRequest {
-    /// Return null for `space`, whose measurement lists the volume's objects.
-    pub without_space: bool,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct DeleteVolumeRequest {

@@ -131,6 +131,16 @@ impl Client {
         self.send_with_retries(method, path, None, |request| request.query(query), read_json).await
     }
 
+    /// Sends a GET in which `header` has the value `true`.
+    pub(super) async fn get_with_header<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        header: &str,
+    ) -> Result<T, ApiError> {
+        let add_header = |request: RequestBuilder| request.header(header, "true");
+        self.send_with_retries(Method::GET, path, None, add_header, read_json).await
+    }
+
     pub(super) async fn send_deletion(
         &self,
         path: &str,

@@ -7,9 +7,9 @@ use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::{Extension, Json};
 use snapdisk_api::{
     Access, ApiError, CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest, ErrorCode,
-    ForkVolumeRequest, GetVolumeRequest, Grant, MoveVolumeRequest, MoveVolumeResponse, Page,
-    PageRequest, RequestId, ResetExportRequest, ResizeVolumeRequest, RestoreVolumeRequest,
-    RestoreVolumeResponse, UpdateVolumeRequest, VOLUME_ID_HEADER, VolumeInfo, VolumeSummary,
+    ForkVolumeRequest, Grant, MoveVolumeRequest, MoveVolumeResponse, Page, PageRequest, RequestId,
+    ResetExportRequest, ResizeVolumeRequest, RestoreVolumeRequest, RestoreVolumeResponse,
+    UpdateVolumeRequest, VOLUME_ID_HEADER, VolumeInfo, VolumeSummary, WITHOUT_SPACE_HEADER,
 };
 use snapdisk_format::VolumeId;
 use snapdisk_security::ServerCredentials;
@@ -73,7 +73,9 @@ async fn list_volumes(
 #[utoipa::path(
     get,
     path = "/v1/volumes/{name}",
-    params(GetVolumeRequest),
+    params(
+        ("snapdisk-without-space" = Option<bool>, Header, description = "Return null for `space`, whose measurement lists the volume's objects."),
+    ),
     responses((status = 200, body = VolumeInfo))
 )]
 async fn get_volume(
@@ -81,10 +83,10 @@ async fn get_volume(
     Extension(grant): Extension<Grant>,
     Extension(credentials): Extension<Option<Arc<ServerCredentials>>>,
     Path(name): Path<String>,
-    Query(request): Query<GetVolumeRequest>,
+    headers: HeaderMap,
 ) -> HttpResult<Json<VolumeInfo>> {
     grant.authorize_volume(Access::Read, &name)?;
-    let mut volume = match request.without_space {
+    let mut volume = match headers.get(WITHOUT_SPACE_HEADER).is_some_and(|value| value == "true") {
         true => server.volumes.get_volume_without_space(&name).await?,
         false => server.volumes.get_volume(&name).await?,
     };
