@@ -80,7 +80,8 @@ pub struct GatewayConfig {
 }
 
 impl GatewayConfig {
-    pub const DEFAULT_STALL_TIMEOUT: Duration = Duration::from_secs(300);
+    /// Outlasts a long outage of the store, since an I/O error forces a filesystem's users to restart.
+    pub const DEFAULT_STALL_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
     pub const DEFAULT_BUSY_POLL_DURATION: Duration = Duration::from_millis(1);
 
     pub fn new(target: impl Into<String>, servers: Vec<String>, holder: impl Into<String>) -> Self {

@@ -151,7 +151,12 @@ impl Driver {
         inherited_socket: Option<UnixStream>,
     ) -> Result<Device, DeviceError> {
         let connection = match inherited_socket {
-            Some(socket) => DeviceConnection::start(gateway, socket)?,
+            Some(socket) => {
+                // The previous program may have had a shorter default. The driver would then fail
+                // requests while the device still counts as resumable.
+                self.reconfigure_device(gateway, &identity, None).await?;
+                DeviceConnection::start(gateway, socket)?
+            }
             None => self.replace_socket(gateway, &identity).await?,
         };
         connection.update_probe();
@@ -170,6 +175,27 @@ impl Driver {
         })
     }
 
+    /// Sets the device's reconnect timeout to the stall timeout of `gateway`, and offers it `socket`.
+    async fn reconfigure_device(
+        &self,
+        gateway: &NbdGateway,
+        identity: &DeviceIdentity,
+        socket: Option<UnixStream>,
+    ) -> Result<(), DeviceError> {
+        let reconnect_timeout = gateway.get_config().stall_timeout.min(MAX_STALL_TIMEOUT);
+        let DeviceIdentity { path, backend_identifier, .. } = identity.clone();
+        self.run_command(move |netlink| {
+            let socket = socket.as_ref().map(AsFd::as_fd);
+            netlink.reconfigure(path.index, &backend_identifier, reconnect_timeout, socket)
+        })
+        .await
+        .map_err(|cause| match cause.kind() {
+            // A disconnected device keeps its identifier until its last user has closed it.
+            io::ErrorKind::InvalidInput => DeviceError::Disconnected(path),
+            _ => describe_error("NBD_CMD_RECONFIGURE")(cause),
+        })
+    }
+
     async fn replace_socket(
         &self,
         gateway: &NbdGateway,
@@ -178,24 +204,9 @@ impl Driver {
         // A refusal before the reconnect leaves the device's requests waiting for a later resume.
         open_active_scheduler(&identity.path.get_name())
             .map_err(describe_error("disabling the I/O scheduler"))?;
-        let reconnect_timeout = gateway.get_config().stall_timeout.min(MAX_STALL_TIMEOUT);
         for _ in 0..BUSY_RETRY_COUNT {
             let (kernel_socket, connection) = DeviceConnection::create(gateway)?;
-            let DeviceIdentity { path, backend_identifier, .. } = identity.clone();
-            self.run_command(move |netlink| {
-                netlink.reconnect(
-                    path.index,
-                    &backend_identifier,
-                    reconnect_timeout,
-                    kernel_socket.as_fd(),
-                )
-            })
-            .await
-            .map_err(|cause| match cause.kind() {
-                // A disconnected device keeps its identifier until its last user has closed it.
-                io::ErrorKind::InvalidInput => DeviceError::Disconnected(path),
-                _ => describe_error("NBD_CMD_RECONFIGURE")(cause),
-            })?;
+            self.reconfigure_device(gateway, identity, Some(kernel_socket)).await?;
             if !(connection.is_closed)() {
                 return Ok(connection);
             }
@@ -367,11 +378,11 @@ impl DeviceConnection {
             *self = Self { probe: self.probe.clone(), ..connection };
             self.reconnection = Some(tokio::task::spawn_blocking(move || {
                 std::thread::sleep(RECONNECT_DELAY);
-                netlink.reconnect(
+                netlink.reconfigure(
                     path.index,
                     &backend_identifier,
                     reconnect_timeout,
-                    kernel_socket.as_fd(),
+                    Some(kernel_socket.as_fd()),
                 )
             }));
         }

@@ -101,19 +101,20 @@ impl NbdNetlink {
     }
 
     /// Replaces the device's socket if that is closed. Otherwise it succeeds, and ignores `socket`.
-    pub fn reconnect(
+    /// In both cases, and without a `socket`, it sets `reconnect_timeout`.
+    pub fn reconfigure(
         &self,
         index: u32,
         backend_identifier: &str,
         reconnect_timeout: Duration,
-        socket: BorrowedFd<'_>,
+        socket: Option<BorrowedFd<'_>>,
     ) -> io::Result<()> {
-        let attributes = vec![
+        let mut attributes = vec![
             create_attribute(ATTRIBUTE_INDEX, index)?,
             create_attribute(ATTRIBUTE_BACKEND_IDENTIFIER, backend_identifier)?,
             create_attribute(ATTRIBUTE_DEAD_CONNECTION_TIMEOUT, reconnect_timeout.as_secs())?,
-            create_socket_list(socket)?,
         ];
+        attributes.extend(socket.map(create_socket_list).transpose()?);
         self.execute(COMMAND_RECONFIGURE, attributes).map(drop)
     }
 

@@ -57,6 +57,38 @@ async fn gateway_that_is_older_than_its_stall_timeout_is_resumed() {
     assert_eq!(guest.run_script(script).await, "0\n");
 }
 
+/// As when a program with a longer default replaces that of an earlier release.
+#[tokio::test]
+async fn reload_passes_a_longer_stall_timeout_to_the_driver() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let (arguments, address) = ("work --device /dev/nbd0", &cluster.servers[0].nbd_address);
+    guest.run_script("cp $(command -v snapdisk) program").await;
+    let first_arguments = format!("{arguments} --stall-timeout 10s");
+    let gateway = GuestGateway::attach_with_program(
+        &guest,
+        "./program",
+        "gateway",
+        address,
+        &first_arguments,
+    )
+    .await;
+    guest
+        .run_script(
+            r#"printf '#!/bin/bash\nexec snapdisk "${@/#10s/1h}"\n' >wrapper
+            chmod +x wrapper; mv wrapper program
+            snapdisk reload work
+            kill -KILL $(<gateway.pid)"#,
+        )
+        .await;
+    gateway.wait_for_exit().await;
+    let read = format!("(set +e; {READ_DEVICE}; echo $? >read.exit) &>/dev/null & sleep 12");
+    guest.run_script(&read).await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+    let script = "until [[ -s read.exit ]]; do sleep 0.1; done; cat read.exit";
+    assert_eq!(guest.run_script(script).await, "0\n");
+}
+
 #[tokio::test]
 async fn closed_socket_is_not_replaced_after_the_driver_has_failed_a_request() {
     let guest = Guest::boot().await;
