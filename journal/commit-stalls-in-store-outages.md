@@ -12,6 +12,13 @@
 
 **Tests:** `crates/server/tests/cluster/replicated_commits/outages.rs`. Each regression test failed before the fix.
 
+## Distinct blocks
+
+3 GiB of distinct blocks still stalled a volume, and the first guess was that a fix needs an index on disk. But an evicted batch keeps one extent for
+each write, and a stored one adds 4 bytes for each block. Only the next checkpoint lists every block, at about 100 bytes each by an estimate from
+the types, and the replicas' space bounds their number. So in an outage 32 blocks of any write now count as one, and the set of written ranges is gone.
+About 786,000 small writes still stall a server's volumes. At 4 KiB each, that is about as much as the default replica disk holds.
+
 ## Still open
 
 Each has an expected failure in that file. No fix was built for them.
@@ -19,7 +26,7 @@ Each has an expected failure in that file. No fix was built for them.
 - **A move whose release is sent.** The old owner cannot tell a lost CAS from one that was applied, after which any server may have
   acquired and written the volume. So it must not serve, and the target cannot acquire without the store. A fix needs a handover
   that the replica sets commit.
-- **The dirty block budget** bounds the memory of the index, so about 786,000 distinct blocks or small writes still stall a volume.
-  A fix needs an index on disk.
+  A release that names the next owner would save one of the two round trips, but an outage during that CAS would still stall the volume.
 - **The backlog.** Entries are stored in order, so new writes reach the store only after the backlog: 31 s after an outage of 60 s.
   Without pacing that would be shorter, but not 0.5 s.
+  A write cannot be stored before the earlier ones of its volume, since what is durable is a prefix. So no design keeps that bound for every backlog.

@@ -129,6 +129,16 @@ impl Engine {
         self.0.logs.get_replicated_log().map(|log| log.get_status())
     }
 
+    /// Tries to form a replica set for a volume that is about to move here. Without one, that volume
+    /// would stall in a store outage that follows its acquisition. The caller adds a timeout.
+    pub async fn prepare_replica_set(&self) {
+        if self.0.logs.open_replicated_log().await.is_ok()
+            && let Some(log) = self.0.logs.get_replicated_log()
+        {
+            log.wait_for_set_attempt().await;
+        }
+    }
+
     /// Returns once a takeover would need no replica, or the engine is fenced. From then on,
     /// replicated volumes commit through the store.
     pub async fn clear_replica_set(&self) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, join};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -11,7 +11,7 @@ use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_blockmap::map::read_segment_table;
 use snapdisk_blockmap::object_cache::MAX_PIECE_BYTES;
 use snapdisk_blockmap::reader::VolumeReader;
-use snapdisk_format::manifest::Incarnation;
+use snapdisk_format::manifest::{Durability, Incarnation};
 use snapdisk_format::root::Root;
 use snapdisk_format::{Location, VolumeId};
 use snapdisk_records::read_manifest;
@@ -27,6 +27,7 @@ const BATCH_CONCURRENCY: usize = 2;
 const COPY_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Fills the cache of a move's target from the owner's cache, and then with the recorded working set.
+/// Also forms the replica set that a `replicated` volume needs there.
 #[derive(Serialize, Deserialize)]
 pub struct WarmVolume(pub(super) VolumeId);
 
@@ -42,6 +43,7 @@ impl ServerRequest for WarmVolume {
             return Err(ApiError::new(ErrorCode::FailedPrecondition, message));
         }
         let manifest = read_manifest(&node.store, self.0).await?.value;
+        let is_replicated = manifest.settings.durability == Durability::Replicated;
         let (task_node, peers) = (node.clone(), peers.clone());
         let (mut sender, receiver) = futures::channel::oneshot::channel();
         node.runtime.spawn_detached(async move {
@@ -60,8 +62,12 @@ impl ServerRequest for WarmVolume {
                 () = reader.prefetch_working_set(root) => drop(sender.send(())),
             }
         });
+        let engine = node.get_latest_engine();
+        let set_preparation =
+            OptionFuture::from(is_replicated.then(|| engine.prepare_replica_set()));
         // A partly warm cache only costs time.
-        let _ = node.runtime.timeout(node.config.handover_timeout, receiver).await;
+        let preparation = join(receiver, set_preparation);
+        let _ = node.runtime.timeout(node.config.handover_timeout, preparation).await;
         Ok(())
     }
 }

@@ -96,6 +96,11 @@ impl ReplicatedLog {
         self.set_manager.mark_used();
     }
 
+    /// Follows [`Self::request_set`]. Returns once the log has a set, or cannot form one now.
+    pub async fn wait_for_set_attempt(&self) {
+        self.set_manager.wait_for_attempt().await;
+    }
+
     /// Returns once the log state names no set, or the log is fenced. No further set is formed.
     pub async fn clear_set(&self) {
         tokio::select! {

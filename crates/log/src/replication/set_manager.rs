@@ -48,6 +48,8 @@ struct Control {
     is_stopped: bool,
     /// The log state names a set, or an unresolved CAS does.
     may_have_set: bool,
+    /// A set is active, or the last attempt to create one has failed.
+    is_attempt_complete: bool,
 }
 
 #[derive(Default)]
@@ -83,6 +85,13 @@ impl SetManager {
         self.control.update(|control| control.last_used_at = now);
     }
 
+    /// Follows [`Self::mark_used`]. Returns once the log has a set, or cannot form one now.
+    pub async fn wait_for_attempt(&self) {
+        let is_done =
+            |it: &Control| it.is_attempt_complete || it.is_stopped || it.provider.is_none();
+        self.control.wait_until(is_done).await;
+    }
+
     pub async fn clear_set(&self) {
         self.control.update(|control| control.is_stopped = true);
         self.control.wait_until(|control| !control.may_have_set).await;
@@ -99,13 +108,16 @@ impl SetManager {
                 self.committer.log.runtime.sleep_until(attempts.next_time).await;
                 self.committer.log.get_lease().wait_until_held().await?;
                 next = self.create_set(&mut attempts).await;
+                self.control.update(|control| control.is_attempt_complete = next.is_none());
             }
             while let Some(set) = next {
                 let description = set.description.clone();
                 self.control.update(|control| control.may_have_set = true);
                 self.change_set(description.clone()).await?;
                 self.committer.activate_set(set);
+                self.control.update(|control| control.is_attempt_complete = true);
                 next = self.prepare_replacement(&description, &mut attempts).await;
+                self.control.update(|control| control.is_attempt_complete = false);
                 self.committer.retire_set().await;
             }
             attempts.last_version += 1;

@@ -98,12 +98,10 @@ fn replicated_overwrites_continue_in_an_outage() {
 }
 
 #[test]
-#[should_panic(expected = "a commit stalled in the store outage")]
 fn writes_beyond_the_dirty_block_budget_continue_in_an_outage() {
     run_configured_cluster(3, use_small_dirty_block_budget, async |cluster| {
         let client = connect_volume(cluster).await;
         set_store_unavailable(cluster, true);
-        // A stall within half of the budget would be another bug.
         let first_commits = commit_blocks(cluster, &client, 0..1024);
         cluster.runtime.timeout(STALL_TIMEOUT * 10, first_commits).await.unwrap();
         for index in 8..100 {
@@ -157,9 +155,8 @@ fn commits_continue_if_an_outage_follows_the_release_of_a_move() {
     });
 }
 
-/// A server creates its replica set only for its first `replicated` volume.
+/// A server has no replica set before its first `replicated` volume.
 #[test]
-#[should_panic(expected = "a commit stalled in the store outage")]
 fn commits_continue_if_an_outage_follows_a_move_to_a_server_without_a_set() {
     run_configured_cluster(3, use_separate_domains, async |cluster| {
         let client = connect_volume(cluster).await;

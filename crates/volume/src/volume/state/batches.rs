@@ -19,9 +19,9 @@ use crate::volume::batch::{Batch, Payload};
 /// A burst of writes starts with bulk batches that are smaller by this factor, until it has as many
 /// bytes as this many full ones. Its flush then waits for less, and for parallel uploads.
 const BURST_BATCH_DIVISOR: u64 = 4;
-/// In a store outage, this many overwritten blocks count as one dirty block. Each adds only an
-/// offset to the index.
-const OVERWRITES_PER_BLOCK: u64 = 32;
+/// In a store outage, this many blocks of one write count as one dirty block. Each adds only an
+/// offset to the index, and the replicas' space bounds the next checkpoint's list of them.
+const OUTAGE_BLOCKS_PER_DIRTY_BLOCK: u64 = 32;
 
 pub(super) struct OpenBatch {
     batch: Arc<Batch>,
@@ -90,18 +90,12 @@ impl State {
             }),
         };
         open.byte_count += byte_count;
-        let mut overwritten_count = 0;
         for (blocks, payload) in payloads {
-            if let (Some(written), Payload::Data { .. }) = (&mut self.outage_blocks, &payload) {
-                let new_count: u64 = written.gaps(&blocks).map(|gap| gap.end - gap.start).sum();
-                overwritten_count += blocks.end - blocks.start - new_count;
-                written.insert(blocks.clone());
-            }
             self.overlay.insert(blocks.clone(), &open.batch);
             open.batch.insert_payload(blocks, payload);
         }
-        let new_count = (byte_count / BLOCK_SIZE as u64).saturating_sub(overwritten_count);
-        self.dirty.block_count += (new_count + overwritten_count / OVERWRITES_PER_BLOCK).max(1);
+        let divisor = if self.is_affected_by_outage { OUTAGE_BLOCKS_PER_DIRTY_BLOCK } else { 1 };
+        self.dirty.block_count += (byte_count / BLOCK_SIZE as u64 / divisor).max(1);
         self.written_bytes += written_bytes;
         self.applied.sequence.0 += 1;
         open.batch.set_last_sequence(self.applied.sequence);

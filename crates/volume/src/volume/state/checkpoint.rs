@@ -26,7 +26,7 @@ const BUDGET_SHARE_COUNTS: (u64, u64) = (4, 64);
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct DirtyWrites {
-    /// Counts a range of zeros as one block, and an overwritten block again, except in an outage.
+    /// Counts a range of zeros as one block, and an overwritten block again. In an outage, blocks count less.
     pub block_count: u64,
     pub logged_bytes: u64,
     /// The first bulk segment, which the watermark must not pass.
@@ -74,9 +74,9 @@ impl State {
         self.dirty_block_limit = (self.config.dirty_block_budget / share_count).max(1);
     }
 
-    /// While `is_affected`, no checkpoint completes, so overwrites use less of the budget.
+    /// While `is_affected`, no checkpoint completes, so large writes use less of the budget.
     pub fn set_outage_status(&mut self, is_affected: bool) {
-        self.outage_blocks = is_affected.then(|| self.outage_blocks.take().unwrap_or_default());
+        self.is_affected_by_outage = is_affected;
     }
 
     /// Returns the first log entry that a takeover would replay.
@@ -164,7 +164,6 @@ impl State {
         // The batch still goes through the log, which must have no gap if the checkpoint fails.
         self.close_batch();
         self.frozen_block_count += std::mem::take(&mut self.dirty).block_count;
-        self.outage_blocks.iter_mut().for_each(|blocks| blocks.clear());
         Ok(FrozenWrites { layer: self.overlay.freeze(), end: self.applied })
     }
 

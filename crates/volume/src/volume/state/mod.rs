@@ -18,7 +18,6 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use rangemap::RangeSet;
 use snapdisk_blockmap::block_range::get_covering_blocks;
 use snapdisk_format::log::BatchRecord;
 use snapdisk_format::manifest::Manifest;
@@ -93,8 +92,7 @@ pub(super) struct State {
     dirty: DirtyWrites,
     /// The `block_count` of the writes before that, until their checkpoint is stored.
     frozen_block_count: u64,
-    /// The data blocks that `dirty` has counted in the current store outage, if there is one.
-    outage_blocks: Option<RangeSet<BlockIndex>>,
+    is_affected_by_outage: bool,
     /// The volume's share of the dirty block budget.
     dirty_block_limit: u64,
 }
@@ -164,7 +162,7 @@ impl State {
             allocator_sequences: Vec::new(),
             dirty,
             frozen_block_count: 0,
-            outage_blocks: None,
+            is_affected_by_outage: false,
             dirty_block_limit: config.dirty_block_budget,
             manifest: Arc::new(manifest),
             config,
