@@ -1,12 +1,46 @@
-//! A client's read stalls while the store rejects it, as its writes do. An I/O error would shut a
-//! filesystem down, and is only for missing or damaged data.
+//! A client's read stalls while the store rejects it, as its writes do, since an I/O error can shut
+//! a filesystem down. The read fails only if the store refuses its object for minutes, but serves
+//! the volume's manifest. See `journal/permanently-refused-object.md`.
 
 use std::time::Duration;
 
+use snapdisk_format::VolumeId;
+use snapdisk_format::keys::get_manifest_key;
 use snapdisk_records::ObjectError;
-use snapdisk_runtime::Runtime;
+use snapdisk_runtime::{Instant, Runtime};
+
+use crate::object_cache::ObjectCache;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+const CONTROL_READ_INTERVAL: Duration = Duration::from_secs(60);
+/// A read fails at the end of this many intervals, each of which began with a successful control read.
+const MAX_INTERVAL_COUNT: u32 = 5;
+
+/// Decides whether the rejections of one read are permanent.
+#[derive(Default)]
+pub struct RejectionTimer {
+    interval_count: u32,
+    interval_end: Instant,
+}
+
+impl RejectionTimer {
+    /// Records a rejection of the read, and returns whether the read must fail.
+    pub async fn check_expiry(&mut self, object_cache: &ObjectCache, volume: VolumeId) -> bool {
+        let runtime = object_cache.get_runtime();
+        if runtime.now() < self.interval_end {
+            return false;
+        }
+        if self.interval_count == MAX_INTERVAL_COUNT {
+            return true;
+        }
+        // A rejection of the credentials, the bucket or its encryption key also fails this read.
+        let key = get_manifest_key(volume);
+        let is_served = Box::pin(object_cache.get_store().get(&key)).await.is_ok();
+        self.interval_count = if is_served { self.interval_count + 1 } else { 0 };
+        self.interval_end = runtime.now() + CONTROL_READ_INTERVAL;
+        false
+    }
+}
 
 pub async fn delay_rejected_read(runtime: &Runtime) {
     runtime.mark_coverage("rejected_read_repeated");
@@ -14,12 +48,16 @@ pub async fn delay_rejected_read(runtime: &Runtime) {
 }
 
 pub async fn retry_rejected_read<T, F: Future<Output = Result<T, ObjectError>>>(
-    runtime: &Runtime,
+    object_cache: &ObjectCache,
+    volume: VolumeId,
     read: impl Fn() -> F,
 ) -> Result<T, ObjectError> {
+    let mut timer = RejectionTimer::default();
     loop {
         match read().await {
-            Err(ObjectError::Store(_)) => delay_rejected_read(runtime).await,
+            Err(ObjectError::Store(_)) if !timer.check_expiry(object_cache, volume).await => {
+                delay_rejected_read(object_cache.get_runtime()).await;
+            }
             result => return result,
         }
     }

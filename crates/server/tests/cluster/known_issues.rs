@@ -1,11 +1,7 @@
 //! Open bugs. Each test is named for the correct behaviour, and expects the symptom of its bug.
 
-use std::time::Duration;
-
 use snapdisk_api::{CreateSnapshotRequest, ErrorCode, RequestId};
-use snapdisk_emulator::FaultConfig;
 use snapdisk_server::Server;
-use snapdisk_store::Operation;
 
 use crate::harness::*;
 
@@ -67,31 +63,5 @@ fn snapshot_succeeds_in_a_failover_with_a_flushed_write_back_connection() {
         cluster.nodes[0].process.pause();
         let is_refused = create_snapshot(cluster, 1).await == Err(ErrorCode::FailedPrecondition);
         assert!(!is_refused, "the snapshot was refused although no write was lost");
-    });
-}
-
-#[test]
-#[should_panic(expected = "a read of a refused object has no reply")]
-fn read_of_a_permanently_refused_object_fails() {
-    let configure =
-        |config: &mut snapdisk_server::ServerConfig| config.object_cache.max_warm_up_bytes = 0;
-    run_configured_cluster(2, configure, async |cluster| {
-        let client = cluster.connect_new_volumes(0, 1).await.remove(0);
-        client.write(0, create_block(1)).await.unwrap();
-        create_snapshot(cluster, 0).await.unwrap();
-        cluster.move_volume("v0", 0, 1).await;
-        let faults = FaultConfig {
-            operations: vec![Operation::Get],
-            key_substring: "/segments/".into(),
-            rejection_probability: 1.0,
-            ..FaultConfig::default()
-        };
-        cluster.nodes.iter().for_each(|node| node.set_store_faults(faults.clone()));
-        let read = cluster.runtime.timeout(Duration::from_secs(600), client.read(0, BLOCK_BYTES));
-        let has_reply = read.await.is_ok();
-        let commit = async { client.write(0, create_block(2)).await.and(client.flush().await) };
-        let commit = cluster.runtime.timeout(Duration::from_secs(10), commit);
-        commit.await.expect("the whole volume stalls").unwrap();
-        assert!(has_reply, "a read of a refused object has no reply");
     });
 }

@@ -31,6 +31,7 @@ mod move_limits;
 mod moves;
 mod protocol_versions;
 mod reconnection;
+mod refused_objects;
 mod repeated_requests;
 mod replica_sets;
 mod replicated_commits;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rangemap::RangeSet;
 use snapdisk_blockmap::block_range::{clip_to_request, slice_request};
 use snapdisk_blockmap::map::read_segment_table;
-use snapdisk_blockmap::reader::rejection::delay_rejected_read;
+use snapdisk_blockmap::reader::rejection::{RejectionTimer, delay_rejected_read};
 use snapdisk_format::block::VerifiedBlock;
 use snapdisk_format::root::Root;
 use snapdisk_format::{BLOCK_SIZE, BlockIndex, keys};
@@ -101,12 +101,22 @@ impl Session {
         length: u32,
     ) -> Result<Unconfirmed<'_, Bytes>, VolumeError> {
         let mut plan = self.create_plan(offset, length.into()).await?;
+        let (volume, mut timer) = (&self.volume.0, RejectionTimer::default());
         loop {
             let fetch = |plan| async move {
                 Ok(slice_request(self.read_planned_blocks(plan).await?.into(), offset, length))
             };
             match self.start_proof(Reply::Query, &plan).fetch_content(fetch).await {
                 Ok(data) => return Ok(data),
+                Err(FetchError::Object(error @ ObjectError::Store(_)))
+                    if timer.check_expiry(&volume.context.object_cache, volume.id).await =>
+                {
+                    return Err(self
+                        .volume
+                        .confirm_reply(Reply::ManifestLookup, error)
+                        .await?
+                        .into());
+                }
                 Err(error) => plan = self.renew_plan(plan, error).await?,
             }
         }

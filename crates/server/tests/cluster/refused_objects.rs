@@ -1,0 +1,68 @@
+//! Reads of objects that the store keeps refusing.
+
+use std::time::Duration;
+
+use snapdisk_emulator::FaultConfig;
+use snapdisk_nbd::{Client, ClientError, ErrorCode};
+use snapdisk_server::ServerConfig;
+use snapdisk_store::Operation;
+
+use crate::damaged_restore::create_snapshot;
+use crate::harness::{BLOCK_BYTES, Cluster, create_block, run_configured_cluster};
+
+const READ_TIMEOUT: Duration = Duration::from_secs(600);
+
+fn disable_warm_up(config: &mut ServerConfig) {
+    config.object_cache.max_warm_up_bytes = 0;
+}
+
+/// Returns clients of a volume and of its snapshot, whose first block no cache of their server has.
+async fn connect_cold_clients(cluster: &Cluster) -> [Client; 2] {
+    let client = cluster.connect_new_volumes(0, 1).await.remove(0);
+    client.write(0, create_block(1)).await.unwrap();
+    create_snapshot(cluster, "a").await;
+    cluster.move_volume("v0", 0, 1).await;
+    [client, cluster.connect(1, "v0@a").await]
+}
+
+fn reject_reads(cluster: &Cluster, key_substring: &str) {
+    let faults = FaultConfig {
+        operations: vec![Operation::Get],
+        key_substring: key_substring.into(),
+        rejection_probability: 1.0,
+        ..FaultConfig::default()
+    };
+    cluster.nodes.iter().for_each(|node| node.set_store_faults(faults.clone()));
+}
+
+#[test]
+fn read_of_a_permanently_refused_object_fails() {
+    run_configured_cluster(2, disable_warm_up, async |cluster| {
+        let [client, snapshot] = connect_cold_clients(cluster).await;
+        reject_reads(cluster, "/segments/");
+        let start = cluster.runtime.now();
+        let reads = [&client, &snapshot].map(|client| client.read(0, BLOCK_BYTES));
+        let results = cluster.runtime.timeout(READ_TIMEOUT, futures::future::join_all(reads)).await;
+        for result in results.expect("a read of a refused object has no reply") {
+            assert!(matches!(result, Err(ClientError::Server(ErrorCode::Io))), "{result:?}");
+        }
+        assert!(cluster.runtime.now() - start >= Duration::from_secs(300));
+        let commit = async { client.write(0, create_block(2)).await.and(client.flush().await) };
+        let commit = cluster.runtime.timeout(Duration::from_secs(10), commit);
+        commit.await.expect("the whole volume stalls").unwrap();
+    });
+}
+
+#[test]
+fn read_outlasts_the_rejection_of_all_objects_of_its_volume() {
+    run_configured_cluster(2, disable_warm_up, async |cluster| {
+        let clients = connect_cold_clients(cluster).await;
+        reject_reads(cluster, "volumes/");
+        let reads = clients.each_ref().map(|client| client.read(0, BLOCK_BYTES));
+        cluster.runtime.sleep(READ_TIMEOUT).await;
+        cluster.nodes.iter().for_each(|node| node.set_store_faults(FaultConfig::default()));
+        for read in reads {
+            assert_eq!(read.await.unwrap(), create_block(1));
+        }
+    });
+}
