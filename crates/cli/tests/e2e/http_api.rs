@@ -8,7 +8,7 @@ use reqwest::{RequestBuilder, StatusCode};
 use serde_json::{Value, json};
 use snapdisk_api::{CreateSnapshotRequest, ErrorCode};
 
-use crate::harness::{Cluster, create_http_client, run_qemu_io, wait_until};
+use crate::harness::{Cluster, connect_nbd, create_http_client, run_qemu_io, wait_until};
 
 async fn send_request(request: RequestBuilder) -> (StatusCode, Value) {
     let response = request.send().await.unwrap();
@@ -196,6 +196,9 @@ async fn request_that_a_server_reads_only_after_a_failover_is_refused() {
     let [paused_api, api] = [recipient, third].map(|index| cluster.servers[index].create_client());
     let get_export_name = async || api.get_volume("work").await.unwrap().export_name;
     let old_name = get_export_name().await;
+    // A takeover records a loss only if the owner may have acknowledged an unflushed write.
+    let client = connect_nbd(&cluster.servers[owner], &old_name).await.unwrap();
+    client.write(0, vec![1; 4096].into()).await.unwrap();
     cluster.servers[recipient].process.pause();
     let request = CreateSnapshotRequest { name: "delayed".into() };
     let fail_over = async {
