@@ -44,6 +44,9 @@ pub struct EngineConfig {
     pub log_cleanup_interval: Duration,
     /// A larger batch is uploaded as a segment, and the log carries only its layout.
     pub max_inline_batch_bytes: u64,
+    /// Up to this size, a batch that a client's flush awaits may still use the log, within a budget
+    /// of the server. A replica set takes four times as much. Zero disables that.
+    pub large_commit_bytes: u64,
     /// A batch of this size is uploaded without waiting for a flush.
     pub bulk_batch_bytes: u64,
     /// The delay after which a write is made durable without a flush.
@@ -88,6 +91,7 @@ impl Default for EngineConfig {
             log_index_interval: 32,
             log_cleanup_interval: Duration::from_secs(10),
             max_inline_batch_bytes: 1 << 20,
+            large_commit_bytes: 5 << 20,
             bulk_batch_bytes: 8 << 20,
             write_back_delay: Duration::from_millis(250),
             checkpoint_interval: Duration::from_secs(30),

@@ -19,6 +19,8 @@ use tokio::sync::oneshot;
 
 use crate::buffer::WriteBuffer;
 use crate::config::{ConfirmationMode, EngineConfig};
+use crate::large_commit_budget::LargeCommitBudget;
+use crate::stream_window::StreamWindow;
 
 const ENCODER_SLOT_COUNT: usize = 6;
 const EVICTED_READ_SLOT_COUNT: usize = 4;
@@ -38,6 +40,9 @@ pub(crate) struct Context {
     pub fencer: Watch<Option<Arc<dyn SetFencer>>>,
     pub is_peer_set_requested: Watch<bool>,
     pub buffer: WriteBuffer,
+    pub store_commit_budget: LargeCommitBudget,
+    pub replicated_commit_budget: LargeCommitBudget,
+    pub stream_window: StreamWindow,
     /// Bounds the batches that are in memory both raw and encoded.
     pub encoder_slots: Semaphore,
     /// Lets one urgent bulk batch at a time be encoded beside those on the background threads.
@@ -88,6 +93,9 @@ impl Context {
             fencer: Watch::default(),
             is_peer_set_requested: Watch::default(),
             buffer: WriteBuffer::with_reserves(config.write_buffer_bytes),
+            store_commit_budget: LargeCommitBudget::new(&config),
+            replicated_commit_budget: LargeCommitBudget::new(&config),
+            stream_window: StreamWindow::new(config.max_inline_batch_bytes),
             encoder_slots: Semaphore::new(ENCODER_SLOT_COUNT),
             auxiliary_encoder_slot: Semaphore::new(1),
             evicted_read_slots: FairBudget::new(EVICTED_READ_SLOT_COUNT),

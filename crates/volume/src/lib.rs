@@ -8,8 +8,10 @@ mod edit;
 mod edit_batcher;
 mod engine;
 pub mod events;
+mod large_commit_budget;
 mod log_cache;
 mod logs;
+mod stream_window;
 pub mod volume;
 
 pub use acquisition::AcquireError;

@@ -241,7 +241,7 @@ fn fua_write_waits_for_the_flush_of_its_commit() {
 #[test]
 fn burst_includes_its_writes_and_its_flush() {
     let measurements = run_fixture(50, None, async |Fixture { target, recorder, .. }| {
-        run_write_bursts(target, recorder, SECOND, 1).await.unwrap();
+        run_write_bursts(target, recorder, SECOND, 2 << 20..=32 << 20, 1).await.unwrap();
         verify_written_data(target, recorder).await.unwrap();
     });
     let burst_count = measurements.metrics["burst"].completed_count;

@@ -130,7 +130,7 @@ impl Ownership {
         &self.store_check.runtime
     }
 
-    fn has_grants(&self) -> bool {
+    pub fn has_grants(&self) -> bool {
         self.get_runtime().now() < *self.grant_expiry.lock()
     }
 

@@ -269,7 +269,7 @@ fn check_reports_a_lost_index_entry_and_gc_replaces_it() {
 
 #[test]
 fn unreadable_manifest_does_not_make_a_collected_segment_count_as_damage() {
-    run_cluster(1, async |cluster| {
+    run_configured_cluster(1, disable_large_commits, async |cluster| {
         let id = cluster.create_volume("work").await.id;
         let client = cluster.connect(0, "work").await;
         // Its entry holds the trim point.

@@ -449,3 +449,8 @@ impl Load {
         report
     }
 }
+
+/// Makes every batch above 1 MiB a segment.
+pub fn disable_large_commits(config: &mut ServerConfig) {
+    config.engine.large_commit_bytes = 0;
+}

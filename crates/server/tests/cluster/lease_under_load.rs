@@ -208,7 +208,7 @@ async fn block_volume_objects(cluster: &Cluster, node: &Node) {
 
 #[test]
 fn server_with_a_broken_path_to_one_shard_takes_no_volumes_until_it_returns() {
-    run_cluster(3, async |cluster| {
+    run_configured_cluster(3, disable_large_commits, async |cluster| {
         let mut clients = cluster.connect_new_volumes(0, 2).await;
         let other_load = Load::start(&cluster.runtime, cluster.connect(1, "v1").await, 0);
         block_volume_objects(cluster, &cluster.nodes[0]).await;

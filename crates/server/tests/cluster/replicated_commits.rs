@@ -1,5 +1,6 @@
 //! Commits of `replicated` volumes while peers or the store fail.
 
+mod large_commits;
 mod outages;
 mod replica_disks;
 
@@ -167,7 +168,11 @@ fn commits_continue_in_a_store_outage_beyond_the_write_buffer() {
 
 #[test]
 fn bulk_batch_is_streamed_in_a_store_outage() {
-    run_configured_cluster(3, use_separate_domains, async |cluster| {
+    let configure = |config: &mut ServerConfig| {
+        use_separate_domains(config);
+        disable_large_commits(config);
+    };
+    run_configured_cluster(3, configure, async |cluster| {
         let client = connect_volume(cluster).await;
         set_store_unavailable(cluster, true);
         client.write(0, create_content(512).into()).await.unwrap();

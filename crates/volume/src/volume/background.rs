@@ -67,10 +67,20 @@ impl Volume {
 
     async fn write_back_periodically(&self) {
         let Context { runtime, config, .. } = &*self.0.context;
+        // A commit that starts in the last part of the delay is left to its own flush. A write-back
+        // would split it, and make the flush wait for a segment.
+        let last_part = config.write_back_delay / 10;
+        let wait = |duration| runtime.timeout(duration, self.wait_until_blocking_buffer());
         loop {
             self.0.state.wait_for_unflushed_write().await;
-            runtime.timeout(config.write_back_delay, self.wait_until_blocking_buffer()).await.ok();
-            self.0.state.update(State::flush_applied_writes);
+            let is_blocking = wait(config.write_back_delay - last_part).await.is_ok();
+            let Some(sequence) = self.0.state.read(State::get_last_unflushed_write) else {
+                continue;
+            };
+            if !is_blocking {
+                wait(last_part).await.ok();
+            }
+            self.0.state.update(|state| state.expire_write(sequence));
         }
     }
 

@@ -45,7 +45,7 @@ pub use self::replies::Reply;
 pub use self::session::{GatewayProgress, Session, SessionKind};
 pub use self::state::GatewayAbsence;
 pub(crate) use self::state::MAX_GENERATION_AGE;
-use self::state::{State, StateCell};
+use self::state::{LargeCommits, State, StateCell};
 pub use self::write::{OrderCheck, PreparedWrite, Write, WriteData};
 use crate::context::{Context, Counter, PendingVersion};
 
@@ -106,8 +106,16 @@ impl Volume {
         let (id, epoch, class) = (manifest.id, manifest.epoch, manifest.epoch_durability);
         let origin = manifest.origin.map(|origin| origin.volume);
         let reader = VolumeReader::new(context.object_cache.clone(), id, origin);
+        let budget = match class {
+            Durability::Store => context.store_commit_budget.clone(),
+            Durability::Replicated => context.replicated_commit_budget.clone(),
+        };
+        let volume_log = log.clone();
+        let large_commits =
+            LargeCommits::new(budget, move || volume_log.get_ownership().has_grants());
+        let config = context.config.clone();
         let mut state =
-            State::new(&context.runtime, context.config.clone(), manifest, replayed_batches);
+            State::new(&context.runtime, config, large_commits, manifest, replayed_batches);
         state.set_loss_age_origin(loss_age_origin);
         state.share_dirty_block_budget(registry.count_volumes());
         let shared = Arc::new_cyclic(|shared: &Weak<Shared>| Shared {

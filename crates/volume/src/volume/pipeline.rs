@@ -14,7 +14,7 @@ use snapdisk_log::{
 };
 
 use super::batch::{Batch, BatchEncoder, Source};
-use super::state::{BulkUpload, Scheduler, State};
+use super::state::{BulkUpload, Scheduler, State, StreamedBatch};
 use super::{Shared, Volume};
 use crate::context::Context;
 
@@ -65,6 +65,16 @@ impl Scheduler for Shared {
         let volume = Volume(self);
         let task = volume.0.context.runtime.spawn_background(volume.clone().upload_batch(upload));
         volume.spawn_until_ended(task);
+    }
+
+    fn request_admission(self: Arc<Self>, batch: StreamedBatch) {
+        Volume(self.clone()).spawn_until_ended(async move {
+            let Context { runtime, stream_window, .. } = &*self.context;
+            let _permit = stream_window.admit_batch(runtime, batch.byte_count).await;
+            runtime.mark_coverage("large_commit_streamed");
+            self.state.update(|state| state.admit_streamed_batch(batch.last_sequence));
+            self.state.wait_until_durable(batch.last_sequence).await;
+        });
     }
 }
 

@@ -125,7 +125,7 @@ impl Session {
             // The uploads in flight free their bytes. A flush before that would split the open
             // batch, until all segments of a bulk writer had the minimum size.
             volume.0.state.wait_for_uploads(applied_sequence).await;
-            volume.0.state.update(|state| state.request_flush(applied_sequence));
+            volume.0.state.update(|state| state.start_write_back(applied_sequence));
             volume.wait_until_ended().await
         };
         tokio::select! {

@@ -45,7 +45,8 @@ fn flush_and_commit_record_share_one_wait() {
 
 #[test]
 fn flush_that_waited_for_a_segment_gets_its_entry_at_once() {
-    run_test(async |fixture| {
+    run_test(async |mut fixture| {
+        fixture.config.large_commit_bytes = 0;
         let commit = async |session: &Session| {
             try_write(session, 0, 2 << 20, 7, None).await.unwrap();
             session.flush().await.unwrap();
@@ -57,7 +58,8 @@ fn flush_that_waited_for_a_segment_gets_its_entry_at_once() {
 
 #[test]
 fn only_the_start_of_a_burst_has_small_segments() {
-    run_test(async |fixture| {
+    run_test(async |mut fixture| {
+        fixture.config.large_commit_bytes = 0;
         let server = fixture.start_server("a").await;
         let session = server.open_session(VOLUME, PLAIN).await;
         let count_objects = || fixture.objects.list_objects("volumes/").len();

@@ -59,8 +59,29 @@ fn query_of_data_ranges_yields_between_steps() {
 }
 
 #[test]
-fn bulk_write_is_uploaded_once() {
+fn large_batch_is_a_segment_above_the_limit_or_without_a_flush() {
     run_test(async |fixture| {
+        let server = fixture.start_server("a").await;
+        let session = server.open_session(VOLUME, PLAIN).await;
+        for (size_mib, is_flushed, is_segment) in
+            [(4, true, false), (6, true, true), (4, false, true)]
+        {
+            let earlier_bytes = server.engine.get_statistics().bulk_bytes;
+            try_write(&session, 0, size_mib << 20, 7, None).await.unwrap();
+            if is_flushed {
+                session.flush().await.unwrap();
+            }
+            fixture.runtime.sleep(Duration::from_secs(1)).await;
+            let has_segment = server.engine.get_statistics().bulk_bytes > earlier_bytes;
+            assert_eq!(has_segment, is_segment, "{size_mib} MiB, is_flushed {is_flushed}");
+        }
+    });
+}
+
+#[test]
+fn bulk_write_is_uploaded_once() {
+    run_test(async |mut fixture| {
+        fixture.config.large_commit_bytes = 0;
         let server = fixture.start_server("a").await;
         let session = server.open_session(VOLUME, PLAIN).await;
         try_write(&session, 0, 4 << 20, 7, None).await.unwrap();

@@ -10,8 +10,6 @@ use super::transfers::run_operations;
 use super::{LoadError, Recorder, Target};
 
 const REQUEST_BYTES: u64 = 256 << 10;
-/// 2 to 32 MiB.
-const REQUEST_COUNTS: RangeInclusive<usize> = 8..=128;
 const DEPTH: usize = 16;
 const PAUSES: Range<Duration> = Duration::from_millis(200)..Duration::from_millis(600);
 
@@ -20,6 +18,7 @@ pub async fn run_write_bursts(
     target: &Target,
     recorder: &Recorder,
     duration: Duration,
+    sizes: RangeInclusive<u64>,
     seed: u64,
 ) -> Result<(), LoadError> {
     let (runtime, span_bytes) = (&target.runtime, target.get_span_bytes());
@@ -32,7 +31,8 @@ pub async fn run_write_bursts(
     while runtime.now() < end {
         runtime.sleep(random.random_range(PAUSES)).await;
         let started_at = runtime.now();
-        let burst = writes.by_ref().take(random.random_range(REQUEST_COUNTS));
+        let request_count = random.random_range(sizes.clone()).div_ceil(REQUEST_BYTES);
+        let burst = writes.by_ref().take(request_count as usize);
         run_operations(target, recorder, "write", DEPTH, Vec::from_iter(burst).into_iter()).await?;
         target.execute(recorder, "flush", runtime.now(), 0, &flush).await?;
         target.record_sample(recorder, "burst", 0, started_at, Some(started_at));

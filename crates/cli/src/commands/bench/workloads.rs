@@ -42,6 +42,9 @@ pub enum Workload {
     Bursts {
         #[arg(long, default_value = "20s")]
         duration: humantime::Duration,
+        /// The size of every burst, rounded up to 256KiB
+        #[arg(long, value_parser = parse_size)]
+        burst_size: Option<u64>,
     },
     /// Write the span (default 4GiB) in 1MiB requests, then flush
     SequentialWrite(TransferOptions),
@@ -103,7 +106,7 @@ pub struct TransferOptions {
 pub enum Load {
     Commits(CommitLoad),
     IdleCommits { duration: Duration, seed: u64 },
-    Bursts { duration: Duration, seed: u64 },
+    Bursts { duration: Duration, size_bytes: Option<u64>, seed: u64 },
     Transfers(TransferLoad),
     Verification,
 }
@@ -115,8 +118,9 @@ impl Load {
             Self::IdleCommits { duration, seed } => {
                 run_idle_commits(target, recorder, *duration, *seed).await
             }
-            Self::Bursts { duration, seed } => {
-                run_write_bursts(target, recorder, *duration, *seed).await
+            Self::Bursts { duration, size_bytes, seed } => {
+                let sizes = size_bytes.map_or(2 * MIB..=32 * MIB, |size| size..=size);
+                run_write_bursts(target, recorder, *duration, sizes, *seed).await
             }
             Self::Transfers(load) => load.run(target, recorder).await,
             Self::Verification => verify_written_data(target, recorder).await,
@@ -200,8 +204,9 @@ impl Workload {
                     Load::IdleCommits { duration: **duration, seed },
                 );
             }
-            Self::Bursts { duration } => {
-                plan.add_uniform_step("load", true, Load::Bursts { duration: **duration, seed });
+            Self::Bursts { duration, burst_size } => {
+                let load = Load::Bursts { duration: **duration, size_bytes: *burst_size, seed };
+                plan.add_uniform_step("load", true, load);
             }
             Self::SequentialWrite(transfers) => transfers.add_step(plan, sequential(Write)),
             Self::SequentialRead(transfers) => transfers.add_step(plan, sequential(Read)),

@@ -26,6 +26,7 @@ fn run_without_compression(server_count: usize, scenario: impl AsyncFn(&mut Clus
         // A smaller cache would cause early checkpoints.
         config.object_cache.memory_cache_bytes = 2 << 30;
         config.engine.checkpoint_interval = Duration::from_secs(600);
+        disable_large_commits(config);
     };
     run_seed(0, server_count, 0, configure, scenario);
 }

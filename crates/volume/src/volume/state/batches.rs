@@ -38,6 +38,21 @@ pub(super) struct ClosedBatch {
     segment: Option<SegmentId>,
     /// `None` until `segment` is stored.
     content: Option<BatchContent>,
+    admission: Admission,
+}
+
+/// The status of a batch in the stream window. Only a streamed batch needs an admission.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Admission {
+    Needed,
+    Requested,
+    Granted,
+}
+
+/// A part of a large commit, which the replica set receives before the flush.
+pub(in crate::volume) struct StreamedBatch {
+    pub last_sequence: WriteSequence,
+    pub byte_count: u64,
 }
 
 /// A closed batch that is too large for a log entry.
@@ -50,14 +65,20 @@ pub(in crate::volume) struct BulkUpload {
 }
 
 /// The I/O that an update has made possible.
+#[derive(Default)]
 pub(super) struct PipelineWork {
     pub uploads: Vec<BulkUpload>,
+    pub streamed_batch: Option<StreamedBatch>,
     pub needs_log_entry: bool,
 }
 
 impl ClosedBatch {
     fn is_uploading(&self) -> bool {
         self.content.is_none()
+    }
+
+    fn is_loggable(&self) -> bool {
+        !self.is_uploading() && self.admission == Admission::Granted
     }
 }
 
@@ -78,6 +99,7 @@ impl State {
             self.burst_bytes = 0;
         }
         self.burst_bytes += byte_count;
+        self.count_commit_bytes(byte_count);
         let open = match &mut self.open_batch {
             Some(open) => {
                 open.batch.add_permit(permit);
@@ -106,14 +128,32 @@ impl State {
         self.applied.gateway = position;
     }
 
-    /// Makes the writes up to `sequence` durable as soon as possible.
+    /// Makes the writes up to `sequence` durable as soon as possible, for a client that waits.
     pub fn request_flush(&mut self, sequence: WriteSequence) {
+        self.large_commits.record_client_flush(sequence);
+        self.start_write_back(sequence);
+    }
+
+    /// Makes the writes up to `sequence` durable at the lowest cost.
+    pub fn start_write_back(&mut self, sequence: WriteSequence) {
         self.flush_target = self.flush_target.max(sequence);
+    }
+
+    /// Returns the last applied write, unless a flush or a write-back has been requested for it.
+    pub fn get_last_unflushed_write(&self) -> Option<WriteSequence> {
+        Some(self.applied.sequence).filter(|&sequence| sequence > self.flush_target)
+    }
+
+    /// Starts the write-back of all applied writes, unless a flush covers the write `sequence`.
+    pub fn expire_write(&mut self, sequence: WriteSequence) {
+        if self.flush_target < sequence {
+            self.start_write_back(self.applied.sequence);
+        }
     }
 
     /// Like [`State::request_flush`] for all applied writes. Returns the last one.
     pub fn flush_applied_writes(&mut self) -> WriteSequence {
-        self.flush_target = self.applied.sequence;
+        self.request_flush(self.applied.sequence);
         self.flush_target
     }
 
@@ -121,6 +161,12 @@ impl State {
     pub fn finish_upload(&mut self, segment: SegmentId, content: BatchContent) {
         if let Some(batch) = self.unlogged.iter_mut().find(|batch| batch.segment == Some(segment)) {
             batch.content = Some(content);
+        }
+    }
+
+    pub fn admit_streamed_batch(&mut self, last_sequence: WriteSequence) {
+        if let Some(batch) = self.unlogged.iter_mut().find(|it| it.end.sequence == last_sequence) {
+            batch.admission = Admission::Granted;
         }
     }
 
@@ -166,6 +212,7 @@ impl State {
     pub fn advance_stored(&mut self, position: WritePosition) {
         self.advance_durable(position);
         self.stored_sequence = self.stored_sequence.max(position.sequence);
+        self.large_commits.release_permits(self.stored_sequence);
     }
 
     /// Returns the last write of the oldest batch whose segment is not stored yet.
@@ -173,25 +220,55 @@ impl State {
         self.unlogged.iter().find(|batch| batch.is_uploading()).map(|batch| batch.end.sequence)
     }
 
-    /// Closes the open batch if it needs a segment, and returns the work that must now start.
+    /// Closes the open batch if its size requires that, and returns the work that must now start.
     pub(super) fn advance_pipeline(&mut self) -> PipelineWork {
         if self.config.commit_mode != CommitMode::SharedLog {
-            return PipelineWork { uploads: Vec::new(), needs_log_entry: false };
+            return PipelineWork::default();
         }
-        let open_bytes = self.open_batch.as_ref().map_or(0, |open| open.byte_count);
-        if open_bytes >= self.get_bulk_batch_bytes()
-            || (self.is_open_batch_due() && open_bytes > self.config.max_inline_batch_bytes)
+        self.close_large_batch();
+        let is_ready =
+            self.unlogged.front().map_or(self.is_open_batch_due(), ClosedBatch::is_loggable);
+        let needs_log_entry = is_ready && !self.is_in_log_queue;
+        self.is_in_log_queue |= is_ready;
+        let uploads = std::mem::take(&mut self.unstarted_uploads);
+        PipelineWork { uploads, streamed_batch: self.take_admission_request(), needs_log_entry }
+    }
+
+    /// A volume has one request at a time, so that the stream window serves the volumes in turn.
+    fn take_admission_request(&mut self) -> Option<StreamedBatch> {
+        let batch = self.unlogged.iter_mut().find(|batch| batch.admission != Admission::Granted)?;
+        let (Admission::Needed, Some(BatchContent::Inline { byte_count, .. })) =
+            (batch.admission, &batch.content)
+        else {
+            return None;
+        };
+        batch.admission = Admission::Requested;
+        Some(StreamedBatch { last_sequence: batch.end.sequence, byte_count: *byte_count })
+    }
+
+    fn close_large_batch(&mut self) {
+        let Some(&OpenBatch { previous_sequence, byte_count, .. }) = self.open_batch.as_ref()
+        else {
+            return;
+        };
+        if self.try_reserve_streamed_batch(byte_count) {
+            self.close_batch_as(true, Admission::Needed);
+        } else if self.is_open_batch_due() && byte_count > self.config.max_inline_batch_bytes {
+            let is_inline = self.try_reserve_whole_commit(previous_sequence, byte_count);
+            self.close_batch_as(is_inline, Admission::Granted);
+        } else if byte_count >= self.get_bulk_batch_bytes()
+            && !self.is_large_commit_possible(byte_count)
         {
             self.close_batch();
         }
-        let is_ready =
-            self.unlogged.front().map_or(self.is_open_batch_due(), |batch| !batch.is_uploading());
-        let needs_log_entry = is_ready && !self.is_in_log_queue;
-        self.is_in_log_queue |= is_ready;
-        PipelineWork { uploads: std::mem::take(&mut self.unstarted_uploads), needs_log_entry }
     }
 
     pub(super) fn close_batch(&mut self) {
+        let byte_count = self.open_batch.as_ref().map_or(0, |open| open.byte_count);
+        self.close_batch_as(byte_count <= self.config.max_inline_batch_bytes, Admission::Granted);
+    }
+
+    fn close_batch_as(&mut self, is_inline: bool, admission: Admission) {
         let Some(OpenBatch { batch, previous_sequence, byte_count }) = self.open_batch.take()
         else {
             return;
@@ -199,7 +276,7 @@ impl State {
         if self.config.commit_mode != CommitMode::SharedLog {
             return;
         }
-        let (segment, content) = if byte_count <= self.config.max_inline_batch_bytes {
+        let (segment, content) = if is_inline {
             (None, Some(BatchContent::Inline { blocks: batch, byte_count }))
         } else {
             let segment = self.allocate_segment();
@@ -209,7 +286,13 @@ impl State {
             (Some(segment), None)
         };
         let end = self.applied;
-        self.unlogged.push_back(ClosedBatch { previous_sequence, end, segment, content });
+        self.unlogged.push_back(ClosedBatch {
+            previous_sequence,
+            end,
+            segment,
+            content,
+            admission,
+        });
     }
 
     fn is_short_burst(&self) -> bool {
@@ -230,7 +313,7 @@ impl State {
     }
 
     fn pop_loggable_batch(&mut self) -> Option<LogBatch> {
-        let batch = self.unlogged.pop_front_if(|batch| !batch.is_uploading())?;
+        let batch = self.unlogged.pop_front_if(|batch| batch.is_loggable())?;
         Some(LogBatch {
             volume: self.manifest.id,
             epoch: self.next_segment.position.epoch,

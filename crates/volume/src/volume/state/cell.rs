@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use snapdisk_format::WriteSequence;
 use tokio::sync::Notify;
 
-use super::batches::{BulkUpload, PipelineWork};
+use super::batches::{BulkUpload, PipelineWork, StreamedBatch};
 use super::checkpoint::CheckpointStatus;
 use super::users::GatewayAbsence;
 use super::{Phase, State};
@@ -21,6 +21,9 @@ pub(in crate::volume) trait Scheduler: Send + Sync {
 
     /// Must lead to a call of [`State::finish_upload`], unless the epoch ends.
     fn start_upload(self: Arc<Self>, upload: BulkUpload);
+
+    /// Must lead to a call of [`State::admit_streamed_batch`], unless the epoch ends.
+    fn request_admission(self: Arc<Self>, batch: StreamedBatch);
 }
 
 pub(in crate::volume) struct StateCell {
@@ -131,11 +134,14 @@ impl StateCell {
     }
 
     fn start_work(&self, work: PipelineWork) {
-        let PipelineWork { uploads, needs_log_entry } = work;
-        if (needs_log_entry || !uploads.is_empty())
+        let PipelineWork { uploads, streamed_batch, needs_log_entry } = work;
+        if (needs_log_entry || streamed_batch.is_some() || !uploads.is_empty())
             && let Some(scheduler) = self.scheduler.upgrade()
         {
             uploads.into_iter().for_each(|upload| scheduler.clone().start_upload(upload));
+            if let Some(batch) = streamed_batch {
+                scheduler.clone().request_admission(batch);
+            }
             if needs_log_entry {
                 scheduler.enqueue_for_log();
             }

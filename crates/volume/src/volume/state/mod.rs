@@ -8,6 +8,7 @@ mod batches;
 mod cell;
 mod checkpoint;
 mod connections;
+mod large_commits;
 mod mark;
 #[cfg(test)]
 mod tests;
@@ -26,13 +27,14 @@ use snapdisk_log::WritePosition;
 use snapdisk_records::Versioned;
 use snapdisk_runtime::{Instant, Runtime};
 
-pub(super) use self::batches::BulkUpload;
+pub(super) use self::batches::{BulkUpload, StreamedBatch};
 use self::batches::{ClosedBatch, OpenBatch};
 pub(super) use self::cell::{Scheduler, StateCell};
 use self::checkpoint::DirtyWrites;
 pub(crate) use self::checkpoint::MAX_GENERATION_AGE;
 pub(super) use self::checkpoint::{CheckpointStatus, FrozenWrites};
 use self::connections::Connections;
+pub(super) use self::large_commits::LargeCommits;
 pub use self::users::GatewayAbsence;
 use self::users::Users;
 use self::write_cache::WriteCache;
@@ -74,6 +76,7 @@ pub(super) struct State {
     is_in_log_queue: bool,
     /// The bytes written since the volume last had no batch.
     burst_bytes: u64,
+    large_commits: LargeCommits,
 
     /// The log entries with batches that the manifest does not cover, oldest first.
     needed_entries: VecDeque<(EntryNumber, WriteSequence)>,
@@ -110,6 +113,7 @@ impl State {
     pub fn new(
         runtime: &Runtime,
         config: Arc<EngineConfig>,
+        large_commits: LargeCommits,
         manifest: Versioned<Manifest>,
         replayed_batches: Vec<BatchRecord>,
     ) -> Self {
@@ -154,6 +158,7 @@ impl State {
             unstarted_uploads: Vec::new(),
             is_in_log_queue: false,
             burst_bytes: 0,
+            large_commits,
             needed_entries: VecDeque::new(),
             retained_entries: BTreeSet::new(),
             first_unexpired_entry: EntryNumber::default(),
@@ -248,6 +253,7 @@ impl State {
         if !self.is_ended() {
             self.phase = Phase::Ended(error);
         }
+        self.large_commits.release_permits(self.applied.sequence);
         (
             std::mem::take(&mut self.overlay),
             self.open_batch.take(),

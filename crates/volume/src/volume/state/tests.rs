@@ -14,9 +14,10 @@ use snapdisk_runtime::Instant;
 use snapdisk_sim_runtime::Simulation;
 use snapdisk_store::ETag;
 
-use super::{BulkUpload, Scheduler, State, StateCell};
+use super::{BulkUpload, LargeCommits, Scheduler, State, StateCell, StreamedBatch};
 use crate::buffer::WriteBuffer;
 use crate::config::EngineConfig;
+use crate::large_commit_budget::LargeCommitBudget;
 use crate::volume::batch::Payload;
 use crate::volume::error::VolumeError;
 
@@ -26,6 +27,8 @@ impl Scheduler for NoScheduler {
     fn enqueue_for_log(self: Arc<Self>) {}
 
     fn start_upload(self: Arc<Self>, _: BulkUpload) {}
+
+    fn request_admission(self: Arc<Self>, _: StreamedBatch) {}
 }
 
 #[derive(Default)]
@@ -64,7 +67,9 @@ fn run_test(config: EngineConfig, test: impl FnOnce(&StateCell, &WriteBuffer)) {
             value: Manifest::new(VolumeId(0), "", VolumeState::Ready),
             etag: ETag("1".into()),
         };
-        state = Some(State::new(&simulation.get_runtime(), config.into(), manifest, Vec::new()));
+        let large_commits = LargeCommits::new(LargeCommitBudget::new(&config), || false);
+        let runtime = simulation.get_runtime();
+        state = Some(State::new(&runtime, config.into(), large_commits, manifest, Vec::new()));
     });
     let cell = StateCell::new(state.unwrap(), Weak::<NoScheduler>::new());
     test(&cell, &WriteBuffer::new(1 << 20));
