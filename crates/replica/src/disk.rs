@@ -334,7 +334,10 @@ impl ReplicaWriter {
     /// Delays the responses to seals. Returns false if the replica has stopped.
     pub fn record_grant(&self) -> bool {
         let now = self.disk.runtime.now();
-        self.update_active(|replica, _| replica.last_grant_time = Some(now)).is_some()
+        // An update of the state would wake the fsync thread, which has no work for a grant.
+        let mut state = self.disk.state.lock();
+        let replica = state.replicas.get_mut(&self.id).filter(|replica| replica.is_active);
+        replica.map(|replica| replica.last_grant_time = Some(now)).is_some()
     }
 
     pub async fn read_record(&self, number: RecordNumber) -> Result<Bytes, ReplicaError> {
