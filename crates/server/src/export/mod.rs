@@ -15,7 +15,6 @@ mod priority;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join;
 use snapdisk_block::{
     BlockError, MAX_DATA_RANGES_QUERY_BYTES, Operation, Output, Query, QueryKind, WriteKind,
 };
@@ -314,10 +313,12 @@ impl Export {
         self.measure_flush(session.flush()).await
     }
 
-    /// Executes a plain connection's flush. Its proof of ownership overlaps the commit.
+    /// Executes a plain connection's flush.
     pub async fn execute_plain_flush(&self) -> Result<ConfirmedOutput, VolumeError> {
-        let confirmation = self.confirm_reply(Reply::PlainFlush, Output::Done);
-        Ok(ConfirmedOutput(try_join(self.flush_writes(), confirmation).await?.1))
+        if let Some(session) = self.get_session() {
+            self.measure_flush(session.flush_with_proof()).await?;
+        }
+        Ok(ConfirmedOutput(Output::Done))
     }
 
     /// Waits until a plain connection may acknowledge the write that returned `sequence`.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use futures::future::try_join;
 use snapdisk_format::manifest::{ClientConnection, GatewayPosition, IoLimits, WriteHash};
 use snapdisk_format::{AttachmentId, ExportToken, WriteSequence};
 
@@ -195,8 +196,26 @@ impl Session {
 
     /// Makes all writes that the volume has applied so far durable.
     pub async fn flush(&self) -> Result<(), VolumeError> {
-        let sequence = self.update_when_serving(|state| Ok(state.flush_applied_writes())).await?;
-        self.wait_for_commit(sequence).await
+        self.wait_for_commit(self.start_flush().await?.0).await
+    }
+
+    /// Returns the last applied write, and whether its batch was still open.
+    async fn start_flush(&self) -> Result<(WriteSequence, bool), VolumeError> {
+        let flush = |state: &mut State| Ok((state.flush_applied_writes(), state.has_open_batch()));
+        self.update_when_serving(flush).await
+    }
+
+    /// Like [`Session::flush`], and also proves that no other server had acquired the volume before
+    /// this call. If a batch is still open, its commit is that proof, as for a FUA write: its record
+    /// is sent after this call, and a takeover stops the log's commits before it acquires the volume.
+    pub async fn flush_with_proof(&self) -> Result<(), VolumeError> {
+        let (sequence, has_open_batch) = self.start_flush().await?;
+        if has_open_batch {
+            return self.wait_for_commit(sequence).await;
+        }
+        self.volume.0.context.runtime.mark_coverage("plain_flush_confirmed");
+        let proof = async { Ok(self.start_proof(Reply::PlainFlush, ()).confirm().await?) };
+        try_join(self.wait_for_commit(sequence), proof).await.map(drop)
     }
 
     /// Makes the write that returned `sequence`, and all earlier ones, durable.

@@ -3,6 +3,7 @@
 
 mod attachment;
 mod fixture;
+mod flush_proofs;
 mod pacing;
 mod spill;
 mod store_faults;

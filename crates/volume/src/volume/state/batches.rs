@@ -170,6 +170,10 @@ impl State {
         }
     }
 
+    pub fn has_open_batch(&self) -> bool {
+        self.open_batch.is_some()
+    }
+
     /// Reports whether exactly one write is not durable, as for a journal's commit record.
     pub fn has_one_volatile_write(&self) -> bool {
         self.applied.sequence.0 == self.durable.sequence.0 + 1
