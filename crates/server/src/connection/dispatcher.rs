@@ -103,7 +103,7 @@ impl<'a> Dispatcher<'a> {
         let serve = async {
             let should_flush = tokio::select! {
                 biased;
-                never = in_flight.run_commits() => match never {},
+                never = in_flight.run_requests() => match never {},
                 result = tokio::task::coop::unconstrained(&mut writer) => return Ok(result?),
                 result = dispatcher.run(backend, &in_flight) => result?,
             };

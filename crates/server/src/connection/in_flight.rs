@@ -52,27 +52,18 @@ struct State {
     is_draining: bool,
 }
 
-/// What the tasks of requests must stop waiting for.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Cancellation {
-    #[default]
-    None,
-    Queries,
-    All,
-}
-
 #[derive(Default)]
 struct Shared {
     state: Watch<State>,
-    cancellation: Watch<Cancellation>,
+    are_queries_cancelled: Watch<bool>,
 }
 
 /// Dropping it cancels the requests.
 #[derive(Default)]
 pub(super) struct InFlight {
     shared: Arc<Shared>,
-    /// The flushes and FUA writes that wait for the log.
-    commits: InlineTasks,
+    /// The requests that wait for the log, a confirmation or the store, except long reads.
+    waiting_requests: InlineTasks,
 }
 
 /// The obligation to complete one request.
@@ -87,8 +78,7 @@ impl InFlight {
         Completion { shared: self.shared.clone(), pending }
     }
 
-    /// Polls `execution` once, since most requests are ready then. A long read, or a request that
-    /// is not ready and is no commit, gets a task.
+    /// Polls `execution` once, since most requests are ready then. Only a long read gets a task.
     pub fn run_request(
         &self,
         runtime: &Runtime,
@@ -97,38 +87,41 @@ impl InFlight {
     ) {
         let Request { command, length, .. } = pending.request;
         let is_inline = command != Command::Read || length <= MAX_INLINE_READ_BYTES;
-        let is_commit =
-            command == Command::Flush || (command.is_modification() && pending.request.is_fua());
         let completion = self.add_request(pending);
         let mut execution = Box::pin(execution);
         if is_inline && let Some(outcome) = execution.as_mut().now_or_never() {
             return completion.complete(outcome);
         }
-        if is_commit {
-            return self.commits.add_future(execution.map(|outcome| completion.complete(outcome)));
+        if command == Command::Flush || command.is_modification() {
+            return self
+                .waiting_requests
+                .add_future(execution.map(|outcome| completion.complete(outcome)));
         }
         let shared = self.shared.clone();
-        let limit =
-            if command.is_modification() { Cancellation::All } else { Cancellation::Queries };
-        runtime.spawn_detached(async move {
+        let query = async move {
             tokio::select! {
                 biased;
                 outcome = execution => completion.complete(outcome),
-                () = shared.cancellation.wait_until(|current| *current >= limit) => {
+                () = shared.are_queries_cancelled.wait_until(|&is_cancelled| is_cancelled) => {
                     completion.complete(Err(BackendEnd::Released));
                 }
             }
-        });
+        };
+        if is_inline {
+            self.waiting_requests.add_future(query);
+        } else {
+            runtime.spawn_detached(query);
+        }
     }
 
     /// Completes the reads and block status requests as [`BackendEnd::Released`].
     pub fn release_queries(&self) {
-        self.shared.cancellation.update(|current| *current = Cancellation::Queries);
+        self.shared.are_queries_cancelled.update(|is_cancelled| *is_cancelled = true);
     }
 
     /// The connection's task must poll this.
-    pub async fn run_commits(&self) -> Infallible {
-        self.commits.run_futures().await
+    pub async fn run_requests(&self) -> Infallible {
+        self.waiting_requests.run_futures().await
     }
 
     pub fn take_end(&self) -> Option<BackendEnd> {
@@ -154,7 +147,7 @@ impl InFlight {
 
 impl Drop for InFlight {
     fn drop(&mut self) {
-        self.shared.cancellation.update(|current| *current = Cancellation::All);
+        self.release_queries();
     }
 }
 

@@ -99,12 +99,12 @@ pub(super) async fn serve_link(
         outbox: Watch::default(),
         probe_lock: Mutex::default(),
     });
-    let flushes = InlineTasks::default();
+    let waiting_requests = InlineTasks::default();
     let (is_peer_closed, get_idle_time) =
         (connection.is_peer_closed, connection.get_peer_idle_time);
     let receiver = Receiver {
         host_probe: Arc::new(move || !is_peer_closed() && get_idle_time() < HOST_IDLE_TIMEOUT),
-        flushes: &flushes,
+        waiting_requests: &waiting_requests,
         link: &link,
         reader: FrameReader::new(connection.reader),
         monitor,
@@ -139,7 +139,7 @@ pub(super) async fn serve_link(
     let serve = async {
         tokio::select! {
             biased;
-            never = flushes.run_futures() => match never {},
+            never = waiting_requests.run_futures() => match never {},
             result = link.send_events(FrameWriter::new(connection.writer)) => result,
             error = receive => Err(error),
         }
@@ -308,8 +308,9 @@ struct Receiver<'a> {
     monitor: SocketMonitor,
     host_probe: Arc<dyn Fn() -> bool + Send + Sync>,
     slots: Arc<Semaphore>,
-    flushes: &'a InlineTasks,
-    /// Dropping them cancels the queries.
+    /// The flushes and short queries that have not completed at once.
+    waiting_requests: &'a InlineTasks,
+    /// Dropping them cancels the long reads.
     tasks: FuturesUnordered<Task<()>>,
     /// A replay is exempt from the volume's limits, since snapshots and readers wait for it.
     is_replaying: bool,
@@ -482,9 +483,11 @@ impl Receiver<'_> {
         let (link, reservations) = (self.link.clone(), (slot, reservation));
         let mut execution =
             Box::pin(async move { link.answer_query(id, query, reservations).await });
-        if reply_length > MAX_INLINE_READ_BYTES || execution.as_mut().now_or_never().is_none() {
+        if reply_length > MAX_INLINE_READ_BYTES {
             while let Some(Some(())) = self.tasks.next().now_or_never() {}
             self.tasks.push(self.link.cluster.node.runtime.spawn(execution));
+        } else if execution.as_mut().now_or_never().is_none() {
+            self.waiting_requests.add_future(execution);
         }
         Ok(())
     }
@@ -492,7 +495,7 @@ impl Receiver<'_> {
     async fn start_flush(&mut self) -> Result<(), Stop> {
         let (link, slot) = (self.link.clone(), self.reserve_slot().await);
         let reservation = link.admit_request(Operation::Flush, 0).await?;
-        self.flushes.add_future(async move {
+        self.waiting_requests.add_future(async move {
             link.flush_writes().await.unwrap_or_else(|refusal| link.end_link(refusal));
             drop((slot, reservation));
         });
