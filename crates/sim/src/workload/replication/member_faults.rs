@@ -98,6 +98,10 @@ impl Round<'_> {
         let needs_operator = !faults.iter().any(|fault| fault.keeps_process());
         let lost_nodes = destroyed_nodes.iter().filter(|_| needs_operator);
         let lost_names: Vec<_> = lost_nodes.map(|node| node.name.clone()).collect();
+        // With few confirming peers, the destroyed nodes can be the owner's whole peer set.
+        let destroyed_names = Vec::from_iter(destroyed_nodes.iter().map(|node| node.name.clone()));
+        let may_lose_peer_set =
+            destroyed_names.len() > cluster.config.server.cluster.confirming_peer_count;
         // A sole restarted copy also needs the operator, for the two members that run without theirs.
         let faulty_nodes = member_faults().filter(|it| MemberFault::WITH_DATA_LOSS.contains(&it.1));
         let faulty_names: Vec<_> = faulty_nodes.map(|(node, _)| node.name.clone()).collect();
@@ -134,6 +138,9 @@ impl Round<'_> {
             biased;
             () = recovery => runtime.mark_coverage("replica_set_faults_survived"),
             never = self.run_operator(&lost_names) => match never {},
+            never = self.run_operator_for_lost_peer_sets(&destroyed_names), if may_lose_peer_set => {
+                match never {}
+            }
         }
         join_all(destroyed_nodes.into_iter().map(|node| cluster.start_server(node))).await;
         if may_have_sole_copy {

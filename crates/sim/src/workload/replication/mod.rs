@@ -9,7 +9,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use snapdisk_api::{CreateVolumeRequest, DurabilityClass, UpdateVolumeRequest};
+use snapdisk_api::{CreateVolumeRequest, DurabilityClass, UpdateVolumeRequest, WaitingLog};
 use snapdisk_format::LogId;
 use snapdisk_format::log::LogPhase;
 use snapdisk_workload::{
@@ -200,20 +200,39 @@ impl Round<'_> {
 
     /// Like [`Self::run_operator`], but evaluates `is_lost` before each declaration.
     async fn run_operator_with_filter(&self, is_lost: impl Fn(&String) -> bool) -> Infallible {
+        self.declare_awaited_servers(|_, name| is_lost(name)).await
+    }
+
+    /// Acts only if a log waits for the fence of a peer set whose members are all in `lost_names`.
+    async fn run_operator_for_lost_peer_sets(&self, lost_names: &[String]) -> Infallible {
+        let is_set_lost = |log: &WaitingLog, _: &String| {
+            log.is_awaiting_fence && log.awaited_servers.iter().all(|it| lost_names.contains(it))
+        };
+        self.declare_awaited_servers(is_set_lost).await
+    }
+
+    async fn declare_awaited_servers(
+        &self,
+        is_lost: impl Fn(&WaitingLog, &String) -> bool,
+    ) -> Infallible {
         let Workload { cluster, runtime, .. } = self.workload;
         loop {
             runtime.sleep(RETRY_DELAY * 5).await;
             let status = cluster.call_api(async |server| server.get_status().await).await.result;
             let status = status.unwrap_or_else(|error| panic!("status failed: {error:?}"));
-            let awaited_names = status.waiting_logs.into_iter().flat_map(|log| log.awaited_servers);
-            for name in awaited_names.filter(&is_lost) {
-                runtime.mark_coverage("operator_declared_server_lost");
-                let call = cluster.call_api(|server| {
-                    let name = name.clone();
-                    async move { server.declare_server_lost(&name).await }
-                });
-                let result = call.await.result;
-                tracing::info!(name, ?result, "a server is declared lost");
+            for log in &status.waiting_logs {
+                for name in &log.awaited_servers {
+                    if !is_lost(log, name) {
+                        continue;
+                    }
+                    runtime.mark_coverage("operator_declared_server_lost");
+                    let call = cluster.call_api(|server| {
+                        let name = name.clone();
+                        async move { server.declare_server_lost(&name).await }
+                    });
+                    let result = call.await.result;
+                    tracing::info!(name, ?result, "a server is declared lost");
+                }
             }
         }
     }
