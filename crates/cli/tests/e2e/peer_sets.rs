@@ -61,6 +61,26 @@ async fn one_restarted_member_proves_its_exit_after_all_are_killed() {
 }
 
 #[tokio::test]
+async fn cache_directory_proves_an_exit_with_and_without_a_disk_cache() {
+    for disk_cache in ["64MiB", "0"] {
+        let server_config = format!("rebalancing = false\ndisk_cache = '{disk_cache}'");
+        let options = ClusterOptions { server_count: 2, server_config, ..Default::default() };
+        let mut cluster = Cluster::start_with_options(options).await;
+        let _client = write_marked_volume(&cluster).await;
+        cluster.servers.iter_mut().for_each(|server| server.process.pause());
+        cluster.servers.iter_mut().for_each(|server| server.process.kill());
+        // With another advertised host, as in a new container, an absent PID proves no exit.
+        let member = &mut cluster.servers[1];
+        let address = member.nbd_address.replace("127.0.0.1", "localhost");
+        assert_ne!(address, member.nbd_address);
+        let program = env!("CARGO_BIN_EXE_snapdisk").as_ref();
+        member.process.respawn_as(program, &["--nbd-advertise", &address]);
+        member.wait_until_ready().await;
+        verify_volume(member).await;
+    }
+}
+
+#[tokio::test]
 async fn volume_of_a_stopped_set_waits_until_a_member_is_declared_lost() {
     let mut cluster = start_cluster(3).await;
     let _client = write_marked_volume(&cluster).await;

@@ -211,11 +211,14 @@ fn find_cache_directory(settings: &Settings, server_name: &str) -> Option<PathBu
 }
 
 fn open_cache(settings: &Settings, config: &ServerConfig) -> Result<Option<Arc<dyn Disk>>> {
+    let directory = find_cache_directory(settings, &config.name);
     if config.object_cache.disk_cache_bytes == 0 {
+        if let Some(directory) = directory {
+            record_process_in_directory("--cache-dir", &directory, "cache");
+        }
         return Ok(None);
     }
-    let directory = find_cache_directory(settings, &config.name)
-        .context("HOME is not set; pass --cache-dir")?;
+    let directory = directory.context("HOME is not set; pass --cache-dir")?;
     let mut disk = open_in_directory("--cache-dir", &directory, "cache", FileDisk::open)?;
     // Different filesystems may be on one device too.
     if settings.replica_dir.is_some() {
@@ -234,6 +237,17 @@ fn open_replica_file(settings: &Settings) -> Result<Option<Arc<dyn DurableFile>>
     Ok(Some(Arc::new(open_in_directory("--replica-dir", directory, "replicas", open)?)))
 }
 
+/// Lets a later server with the same `directory` prove that this process has exited. A full or damaged
+/// disk must not stop the server, since that proof only spares an operator's action.
+fn record_process_in_directory(flag: &str, directory: &Path, file_name: &str) {
+    let path = directory.join(format!("{file_name}.processes"));
+    if let Err(error) =
+        std::fs::create_dir_all(directory).and_then(|()| record_process_start(&path))
+    {
+        tracing::warn!(flag, %error, "cannot record this process in its directory");
+    }
+}
+
 /// Creates `directory`, which is the value of `flag`, and opens a file in it exclusively.
 fn open_in_directory<T>(
     flag: &str,
@@ -243,11 +257,7 @@ fn open_in_directory<T>(
 ) -> Result<T> {
     let open_files = |()| {
         let file = open(&directory.join(file_name))?;
-        // A full or damaged disk must not stop the server, since this only spares an operator's action.
-        if let Err(error) = record_process_start(&directory.join(format!("{file_name}.processes")))
-        {
-            tracing::warn!(flag, %error, "cannot record this process in its directory");
-        }
+        record_process_in_directory(flag, directory, file_name);
         Ok(file)
     };
     match std::fs::create_dir_all(directory).and_then(open_files) {

@@ -57,7 +57,7 @@ pub struct Settings {
     /// Listen beyond loopback without TLS or authentication
     #[arg(long, num_args = 0, default_missing_value = "true")]
     pub insecure: Option<bool>,
-    /// The directory of the disk cache, which may be lost at any time [default: ~/.cache/snapdisk/NAME]
+    /// The directory of the disk cache; keep it across restarts, although its loss loses no data [default: ~/.cache/snapdisk/NAME]
     #[arg(long, value_name = "DIR")]
     pub cache_dir: Option<PathBuf>,
     /// The size of the disk cache; 0 turns it off [default: 8GiB]
