@@ -100,7 +100,8 @@ async fn volume_of_a_stopped_set_waits_until_a_member_is_declared_lost() {
         assert_eq!(api.get_volume("work").await.unwrap().epoch, epoch);
         cluster.run_cli(&format!("{prefix} declare-lost server-1")).await.expect_success();
     };
-    drop(tokio::join!(connect, declare_lost));
+    let (connection, ()) = tokio::join!(connect, declare_lost);
+    assert!(connection.is_ok(), "the declaration did not release the waiting connection");
     verify_volume(&cluster.servers[3]).await;
 }
 

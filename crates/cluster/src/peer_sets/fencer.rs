@@ -255,7 +255,11 @@ impl Fencer {
             answers.push(self.peers.query_peer(recipient, request.clone()));
         }
         if !answers.any(|answer| ready(answer == Some(true))).await {
-            return Err(FenceError::AwaitingServers(target.list_names()));
+            // `target` can come from a caller's log state that precedes a stored fence or declaration.
+            return match self.read_target(log, None).await? {
+                Some(target) => Err(FenceError::AwaitingServers(target.list_names())),
+                None => Ok(()),
+            };
         }
         self.node.runtime.mark_coverage("peer_set_fenced");
         Ok(())
