@@ -67,6 +67,6 @@ by about 6 of 20 ms. The owner's own stalls cause about 11 ms of the rest. It co
 many servers. So the commit offers it as `replica_peers = 3`, with a default of 2.
 
 It is reverted, since its verification is incomplete. The model, its tests of commits and takeovers, and the simulator's seeds 0..400 pass. But
-`replica_set_gets_a_third_peer_only_after_the_activation` finds three peers while a server of format 3 is a member, and it is not known whether
-the test or the product is wrong. Those seeds detect eight of its nine mutations, but not `three-peers-commit-without-owner`.
+`replica_set_gets_a_third_peer_only_after_the_activation` finds three peers while a server of format 3 is a member, probably because the test
+creates its volume through the harness's own store, which writes version 4, and a server that reads such a record adopts that version. That is not confirmed. Those seeds detect eight of its nine mutations, but not `three-peers-commit-without-owner`.
 The fleet tests and the fault test have not run with three peers. Settle those before the commit is applied again.
