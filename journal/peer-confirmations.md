@@ -86,8 +86,8 @@ The store's confirmation was also a clock check. If a pause stops the clocks of 
 |---|---|
 | Each write that overlaps another connection's waits for a date, as on `replicated` volumes | Connections that overwrite one block got one write for each round trip, and `forwarded_write_is_not_starved_by_rewrites_of_its_block` exceeded 150 ms. |
 | The store confirms a write to a range that another connection has written | Unsafe, although all tests passed. The newer write comes first, so peers confirm it. The abandoned one then replaces it, and only its own reply is withheld. A review, by a model, found this. |
-| The store confirms all writes of a volume with several connections | Safe, but the reference load has four connections for each volume, so its plain commits kept two round trips. `replicated` volumes without a replica set use this rule. |
-| **The first overlap waits for a date, and the store confirms writes until 1 s after the last overlap** | Chosen. Lease renewals count as dates, so only an overlap within about 0.5 s matters. |
+| **The store confirms all writes of a volume with several connections** | Chosen. Safe, but the reference load has four connections for each volume, so its plain commits kept two round trips. `replicated` volumes without a replica set use this rule. |
+| The first overlap waits for a date, and the store confirms writes until 1 s after the last overlap | Built as "Let peers confirm the writes of several plain connections", and reverted. Its wait for the date has no limit, so a slow store makes a healthy connection look abandoned. An independent test, by a model, had connections closed in 3 of 3 store outages of 2 s, and in none on `1360de2b`. The fault test without crashes closed one in 1 of 9 runs, probably for the same cause. A limit on that wait would let an abandoned write through that `1360de2b` refuses. |
 
 ## What else failed
 

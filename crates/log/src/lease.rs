@@ -46,11 +46,6 @@ impl Lease {
         Instant(Duration::from_nanos(self.expiry_nanoseconds.load(Ordering::Acquire)))
     }
 
-    /// Returns when the last confirmed renewal was sent, or zero once the lease is fenced.
-    pub fn get_last_renewal_time(&self) -> Instant {
-        Instant(self.get_expiry().0.saturating_sub(self.duration))
-    }
-
     pub fn is_fenced(&self) -> bool {
         *self.is_fenced.lock()
     }

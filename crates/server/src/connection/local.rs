@@ -202,11 +202,10 @@ impl Executor {
         sequence: WriteSequence,
     ) -> Result<ConfirmedOutput, VolumeError> {
         let delay = self.export.meter_write(request.get_payload_length());
-        let barrier = self.barrier.as_ref().expect("validation refuses writes to a snapshot");
-        let reply = if request.is_fua() { Reply::Commit } else { barrier.select_unflushed_reply() };
-        let commit = self.export.finish_plain_write(sequence, reply);
+        let commit = self.export.finish_plain_write(sequence, request.is_fua());
         // The delay starts first, since it charges a write whose client leaves during the commit.
         let output = futures::future::join(self.export.wait_for_delay(delay), commit).await.1?;
+        let barrier = self.barrier.as_ref().expect("validation refuses writes to a snapshot");
         barrier.wait_until_acknowledgeable(&self.export).await?;
         barrier.check_clock_stop(request, resend_time)?;
         Ok(output)

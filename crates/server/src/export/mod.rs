@@ -325,13 +325,13 @@ impl Export {
     pub async fn finish_plain_write(
         &self,
         sequence: WriteSequence,
-        reply: Reply,
+        is_fua: bool,
     ) -> Result<ConfirmedOutput, VolumeError> {
-        if reply == Reply::Commit {
+        if is_fua {
             self.measure_flush(self.get_writable_session().wait_until_durable(sequence)).await?;
             return Ok(ConfirmedOutput(Output::Done));
         }
-        self.confirm_reply(reply, ConfirmedOutput(Output::Done)).await
+        self.confirm_reply(Reply::UnflushedWrite, ConfirmedOutput(Output::Done)).await
     }
 
     /// Returns `value` once it may be sent as a `reply`. A snapshot has no owner, and needs no proof.

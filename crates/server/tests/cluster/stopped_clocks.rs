@@ -72,48 +72,6 @@ fn check_write_before_detection(server_count: usize) {
 }
 
 #[test]
-fn peer_confirmed_write_is_not_replaced_after_a_stop_in_a_store_outage() {
-    run_cluster(3, async |cluster| {
-        let second = cluster.connect_new_volumes(0, 1).await.remove(0);
-        let first = cluster.connect(0, "v0").await;
-        cluster.sleep(3.0).await;
-        let set_outage = |is_unavailable| {
-            let faults = FaultConfig { is_unavailable, ..FaultConfig::default() };
-            cluster.nodes.iter().for_each(|node| node.set_store_faults(faults.clone()));
-        };
-        set_outage(true);
-        cluster.nodes.iter().for_each(|node| node.process.pause_and_stop_clock());
-        cluster.sleep(4.0).await;
-        cluster.nodes.iter().for_each(|node| node.process.resume());
-        second.write(0, create_block(2)).await.unwrap();
-        let abandoned_write = first.write(0, create_block(1));
-        cluster.sleep(3.0).await;
-        set_outage(false);
-        abandoned_write.await.ok();
-        let data = second.read(0, BLOCK_BYTES).await.unwrap();
-        assert!(data == create_block(2), "an abandoned write replaced an acknowledged one");
-    });
-}
-
-#[test]
-fn store_confirms_writes_only_while_connections_overwrite_each_other() {
-    run_cluster(3, async |cluster| {
-        let first = cluster.connect_new_volumes(0, 1).await.remove(0);
-        let export_name = get_write_back_name(&cluster.read_manifest("v0").await);
-        let clients = [first, cluster.connect(0, &export_name).await];
-        for (stride, expects_store) in [(BLOCK_BYTES, false), (0, true), (BLOCK_BYTES, false)] {
-            cluster.sleep(3.0).await;
-            let start = cluster.runtime.now();
-            for (index, client) in (0..10).zip(clients.iter().cycle()) {
-                client.write(index * u64::from(stride), create_block(1)).await.unwrap();
-            }
-            let duration = cluster.runtime.now() - start;
-            assert_eq!(duration > Duration::from_millis(20), expects_store, "{duration:?}");
-        }
-    });
-}
-
-#[test]
 fn connections_that_follow_a_stop_of_the_clock_may_overwrite_each_other() {
     run_cluster(1, async |cluster| {
         cluster.create_volume("v0").await;

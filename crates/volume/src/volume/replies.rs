@@ -12,9 +12,6 @@ pub enum Reply {
     Query,
     /// A plain connection's write without FUA. A later owner's reads and snapshots would lack it.
     UnflushedWrite,
-    /// Likewise, while the volume's connections overwrite each other. The date of the store's response
-    /// reveals a stop of this server's clock, during which a client may have abandoned a write.
-    ContendedWrite,
     /// A plain connection's flush. It covers other connections, which may use a later owner.
     PlainFlush,
     /// A write is durable. The log's seal precedes any takeover, and stops later commits.
@@ -33,11 +30,9 @@ impl Reply {
     pub(super) fn select_proof(self) -> Proof {
         match self {
             Self::Commit | Self::GatewayProgress | Self::Heartbeat => Proof::Lease,
-            Self::Query
-            | Self::UnflushedWrite
-            | Self::ContendedWrite
-            | Self::PlainFlush
-            | Self::ManifestLookup => Proof::Round,
+            Self::Query | Self::UnflushedWrite | Self::PlainFlush | Self::ManifestLookup => {
+                Proof::Round
+            }
         }
     }
 }

@@ -11,19 +11,13 @@ impl Session {
         if !matches!(reply, Reply::Query | Reply::UnflushedWrite | Reply::PlainFlush) {
             return reply.select_proof();
         }
-        let is_replicated = self.volume.is_replicated();
         self.volume.0.state.read(|state| match self.kind {
             _ if !state.is_mark_usable() || self.check_validity(state).is_err() => Proof::Round,
             SessionKind::Gateway { .. } => Proof::GatewayRound,
             SessionKind::Plain { .. } if state.get_manifest().attachment.is_some() => Proof::Round,
-            // Another connection may hold an abandoned write. On a `replicated` volume, its wait for
-            // the store's date has a timeout, so that date must instead precede this reply.
-            _ if reply == Reply::UnflushedWrite
-                && is_replicated
-                && state.get_session_count() > 1 =>
-            {
-                Proof::Round
-            }
+            // Another connection may hold a write that its client abandoned during a stop of this
+            // server's clock. The date of the store's response reveals that stop before the reply.
+            _ if reply == Reply::UnflushedWrite && state.get_session_count() > 1 => Proof::Round,
             SessionKind::Plain { .. } => Proof::PeerRound,
         })
     }

@@ -59,17 +59,6 @@ impl ClockProbes {
         }
     }
 
-    /// The store's dates have revealed each stop of the clock before the result.
-    pub fn get_checked_time(&self) -> Instant {
-        let engine = self.node.get_latest_engine();
-        let requested_time = self.node.clock_monitor.date_requests.get_checked_time();
-        engine
-            .get_ownership()
-            .get_lease()
-            .get_last_renewal_time()
-            .max(requested_time.unwrap_or_default())
-    }
-
     /// Never returns.
     pub async fn sample_clocks(self: Arc<Self>, histories: Arc<WriteHistories>) {
         join_all((0..PEER_COUNT).map(|index| self.sample_clock(index, &histories))).await;

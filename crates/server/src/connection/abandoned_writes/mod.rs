@@ -19,7 +19,6 @@
 mod arrival_order;
 mod clock_probes;
 mod confirmation;
-mod contention;
 mod open_connections;
 mod volume_order;
 mod write_guard;

@@ -11,7 +11,6 @@ use snapdisk_format::{Epoch, VolumeId};
 use snapdisk_runtime::{Instant, Runtime, Watch};
 use snapdisk_write_order::{ConnectionId, HistorySummary, WriteHistory, is_overlap};
 
-use super::contention::Contention;
 use super::open_connections::OpenConnections;
 use crate::connection::socket_monitor::SocketMonitor;
 
@@ -33,7 +32,6 @@ pub(super) struct WriterState {
 /// The state that the plain connections of one epoch of a volume share.
 pub(super) struct VolumeOrder {
     pub history: Mutex<WriteHistory>,
-    pub contention: Mutex<Contention>,
     /// Waiters are woken when a [`RangeHold`] ends or changes.
     pub waits: Watch<WaitState>,
 }
@@ -194,10 +192,7 @@ impl WriteHistories {
     }
 
     fn get_or_insert(&self, id: VolumeId, epoch: Epoch, new: WriteHistory) -> Arc<VolumeOrder> {
-        let create = || {
-            let contention = Mutex::new(Contention::new(self.runtime.now()));
-            Arc::new(VolumeOrder { history: Mutex::new(new), contention, waits: Watch::default() })
-        };
+        let create = || Arc::new(VolumeOrder { history: Mutex::new(new), waits: Watch::default() });
         let mut histories = self.histories.lock();
         match histories.get(&id) {
             Some(entry) if entry.epoch == epoch => entry.order.clone(),

@@ -13,8 +13,8 @@ use snapdisk_format::WriteSequence;
 use snapdisk_format::manifest::{Durability, Incarnation, Manifest, VolumeState};
 use snapdisk_nbd::{Command, Request};
 use snapdisk_runtime::{Instant, Runtime, Task};
+use snapdisk_volume::BufferPermit;
 use snapdisk_volume::volume::{OrderCheck, Reply, Session, Volume, VolumeError, Write, WriteData};
-use snapdisk_volume::{BufferPermit, ConfirmationMode};
 use snapdisk_write_order::{
     ConnectionStatus, WriteEvidence, WriteHistory, WriteOrder, WriteRefusal,
 };
@@ -39,7 +39,6 @@ pub(in crate::connection) struct AbandonedWriteFilter {
     runtime: Runtime,
     config: ConnectionConfig,
     peers: Arc<Peers>,
-    confirmation: ConfirmationMode,
     clock_monitor: Arc<ClockMonitor>,
     pub clock_probes: Arc<ClockProbes>,
     _sampling_task: Task<()>,
@@ -60,7 +59,6 @@ impl AbandonedWriteFilter {
         Self {
             _date_task: runtime.spawn(clock_probes.clone().fetch_dates()),
             _sampling_task: runtime.spawn(clock_probes.clone().sample_clocks(histories.clone())),
-            confirmation: cluster.node.engine_config.confirmation,
             clock_monitor: cluster.node.clock_monitor.clone(),
             clock_probes,
             forwarded_clients: ForwardedClients::new(
@@ -149,15 +147,6 @@ pub(in crate::connection) struct AcknowledgementBarrier {
 }
 
 impl AcknowledgementBarrier {
-    /// Returns the kind of the reply to an applied write without FUA.
-    pub fn select_unflushed_reply(&self) -> Reply {
-        let checked_at = self.filter.clock_probes.get_checked_time();
-        match self.order.contention.lock().needs_store_confirmation(checked_at) {
-            true => Reply::ContendedWrite,
-            false => Reply::UnflushedWrite,
-        }
-    }
-
     /// Follows the commit or confirmation of an applied write, which may have revealed a stop of
     /// the clock. An abandoned write may then have replaced this one, so it gets no reply.
     pub fn check_clock_stop(
@@ -205,7 +194,7 @@ pub(in crate::connection) struct WriteGuard {
     monitor: SocketMonitor,
     /// Present on a link.
     client: Option<ForwardedClient>,
-    /// The volume's writes are saved without a response of the store.
+    /// The volume's writes are acknowledged without a response of the store.
     needs_store_dates: bool,
     /// Set by the first write.
     writer: OnceLock<Arc<WriterState>>,
@@ -489,10 +478,7 @@ impl WriteGuard {
     ) -> WriteEvidence<Instant> {
         let (now, range) = (self.filter.runtime.now(), get_range(&pending.request));
         // In this order, so that the correction includes the stops before `checked_at`.
-        let checked_at = match self.needs_store_dates {
-            true => self.get_clock_check_time(pending.resend_time),
-            false => self.check_contention(now, &range),
-        };
+        let checked_at = self.get_clock_check_time(pending.resend_time);
         let resend_time = self.correct_resend_time(pending.resend_time);
         let detector = self.monitor.get_close_detector();
         let history = self.order.history.lock();
@@ -525,17 +511,6 @@ impl WriteGuard {
         }
     }
 
-    /// Like [`Self::get_clock_check_time`], for a `store` volume. That needs the store to commit, so
-    /// its writes also wait for a date in an outage.
-    fn check_contention(&self, now: Instant, range: &Range<u64>) -> Option<Instant> {
-        if self.filter.confirmation == ConfirmationMode::Store {
-            return None;
-        }
-        let checked_at = self.filter.clock_probes.get_checked_time();
-        let has_overlap = |since| self.has_conflict(&self.order.history.lock(), range, since);
-        self.order.contention.lock().record_write(now, checked_at, has_overlap)
-    }
-
     /// Returns `None` if a write with `resend_time` must not wait for the store's date. Such waits
     /// would let a backlog reach the stall limit, which closes a healthy connection.
     fn get_clock_check_time(&self, resend_time: Instant) -> Option<Instant> {
@@ -553,14 +528,7 @@ impl WriteGuard {
         let end_time = self.get_date_wait_deadline(resend_time) + config.get_tick_interval() * 2;
         runtime.mark_coverage("write_waited_for_date");
         let date = clock_monitor.date_requests.wait_for_date();
-        if self.needs_store_dates {
-            runtime.timeout(end_time - runtime.now(), date).await.ok();
-        } else if clock_monitor.date_requests.get_checked_time().is_some() {
-            date.await;
-        } else {
-            // A GET is overdue, so `date` would complete at once.
-            runtime.sleep(config.get_tick_interval()).await;
-        }
+        runtime.timeout(end_time - runtime.now(), date).await.ok();
     }
 
     fn get_date_wait_deadline(&self, resend_time: Instant) -> Instant {
