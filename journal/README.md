@@ -10,41 +10,54 @@ Each topic lists its basic designs first.
 - [Baseline: a checkpoint for each flush](baseline.md)
 - [Blocks are compressed and checksummed one by one](block-encoding.md)
 - [Block map: a radix tree of run-encoded pages](block-map.md)
-- [Caches: byte ranges that verify themselves](caches.md)
+- [Caches: byte ranges that verify themselves](caches.md) (partly superseded)
 - [Keeping bulk work off the commit path](commit-path.md)
 - [Isolation between volumes](isolation.md)
-- [Prefetching: readahead, clusters and the working set](prefetching.md)
+- [Prefetching: readahead, clusters and the working set](prefetching.md) (partly superseded)
 - [Group commit through a shared log](shared-log.md)
 - [Small requests: keeping every stage busy](small-requests.md)
 - [Pacing background uploads by default](upload-pacing.md)
 - [400 volumes on two cores](volume-density.md)
+- [A gateway that acknowledges writes from its ring](acknowledging-writes-from-the-ring.md)
+- [An attachment as a state machine](attachment-state-machine.md)
 - [Progress of background work](background-progress.md)
+- [Sharing the caches, and warming a new owner](cache-sharing-and-warm-up.md)
 - [One volume's failing segment PUTs kept the whole log](held-trim-point.md)
+- [Behaviour of hosted services that the emulator lacked](hosted-services.md)
+- [Commits above 1 MiB](large-commits.md)
 - [Clients could multiply allocations that no budget covered](memory-outside-budgets.md)
+- [One rule for lost writes](one-rule-for-lost-writes.md)
 - [A write above the buffer's size stalled all other volumes](oversized-write-stalled-other-volumes.md)
+- [A flush and a FUA write when all commits are such pairs](pairs-of-commits.md)
 - [A write to part of a block starved](partial-write-starved.md)
 - [Memory of waiting requests and calls](request-memory.md)
+- [The outage of one shard](shard-outage.md)
 - [One volume's stalled requests used up a shared budget](shared-budgets.md)
+- [Commits waited for the slowest peer](slow-peers.md)
 - [Commits stay slow after an outage of shards with little bandwidth](slow-recovery-of-saturated-shards.md)
+- [Copies and discards of sparse volumes](sparse-copies.md)
 - [A flush after a burst of writes](write-bursts.md)
 - [A write with two partial blocks starved](write-with-two-partial-blocks-starved.md)
 
 ## Ownership and takeover
 
-- [Takeover without the lease wait](early-takeover.md)
+- [Takeover without the lease wait](early-takeover.md) (superseded)
 - [Membership, failure detection and recovery](failure-detection.md)
-- [A replaced server whose clock had stopped](stopped-clocks.md)
+- [A replaced server whose clock had stopped](stopped-clocks.md) (superseded)
+- [The cost of confirmations](cheap-confirmations.md)
 - [A congested server that missed one ping was replaced](congested-server-missed-ping.md)
 - [A fenced server kept a connection whose partial write waited for the store](fenced-server-kept-connection.md)
 - [A server whose renewals hung never learned of its takeover](hanging-renewal-hid-takeover.md)
 - [A server whose renewals were all late was never replaced](late-renewals-prevented-takeover.md)
 - [Load on the request threads fenced a healthy server](load-fenced-healthy-server.md)
 - [The loss of many neighbours in the ring stalls commits](loss-of-many-neighbours.md)
+- [Rolling upgrades from one release only](one-previous-release.md)
 - [An owner whose commits succeeded fenced itself](owner-fenced-itself.md)
 - [An owner that could not commit kept its volumes](owner-that-cannot-commit.md)
 - [Of two servers, an unreachable one was never evicted](pair-never-evicted.md)
 - [A paused owner was not replaced while the store was slow](paused-owner-on-a-slow-store.md)
-- [Late acquisitions waited for an expired lease again](repeated-lease-wait.md)
+- [Confirming replies with peers](peer-confirmations.md)
+- [Late acquisitions waited for an expired lease again](repeated-lease-wait.md) (superseded)
 - [A replacement took its running predecessor for an ended process](running-server-taken-for-an-ended-one.md)
 - [Reads that saturated the store fenced healthy servers](saturated-store-fenced-healthy-server.md)
 - [An outage of one shard fenced healthy servers](shard-outage-fenced-healthy-server.md)
@@ -85,6 +98,7 @@ Each topic lists its basic designs first.
 - [A move after a large TRIM paused the volume for its whole checkpoint](move-paused-for-large-trim.md)
 - [A move got a final refusal in a short store outage](move-refused-in-a-store-outage.md)
 - [A move to a server at its connection limit closed connections](move-to-full-server.md)
+- [Placement by measured lateness and cost](placement-by-load.md)
 - [A resumed server took its replacement for an ended process](replacement-taken-for-an-earlier-incarnation.md)
 - [SIGTERM of the last working server released no volume](shutdown-beside-silent-member.md)
 - [The owner's SIGTERM closed a forwarded connection during a slow payload](shutdown-closed-forwarded-connection.md)
@@ -97,6 +111,7 @@ Each topic lists its basic designs first.
 
 - [The gateway's protocol and replay](gateway-replay.md)
 - [Throughput through a gateway with TLS](gateway-throughput.md)
+- [A store outage of over 5 minutes failed every busy mount](day-long-stall-timeout.md)
 - [A gateway threw away writes that it could still save](discarded-retained-writes.md)
 - [How a gateway finds the next owner](gateway-failure-detection.md)
 - [A gateway tried to undo `nbd-client -d`](gateway-ignored-a-disconnect.md)
@@ -109,44 +124,50 @@ Each topic lists its basic designs first.
 - [A failover under 512-byte writes stalled a mount for minutes](replay-of-partial-writes.md)
 - [`volume resize` returned before the gateway had the size](resize-returns-before-the-gateway-grows.md)
 - [A stalled gateway held its write buffer twice](stalled-gateway-held-its-buffer-twice.md)
+- [A cloned gateway's fsync succeeded, and its data was never stored](write-hash-chain.md)
 
 ## Kernel devices and hosts
 
 - [Mounting a snapshot](ephemeral-attachments.md)
 - [Resuming a gateway](gateway-resume.md)
-- [A host's own attachments and credentials](host-attachments.md)
+- [A host's own attachments and credentials](host-attachments.md) (superseded)
 - [Configuring a kernel device](kernel-device.md)
 - [A snapshot could not be attached at a store latency of 3 s](attach-on-a-slow-store.md)
 - [The attach unit did not retry after a boot in a store outage](attach-unit-did-not-retry.md)
 - [The detach of a mounted btrfs waited for other volumes](btrfs-write-back-waited-for-other-volumes.md)
-- [A clone of a host replaced a paused gateway](clone-replaced-a-paused-gateway.md)
+- [A clone of a host replaced a paused gateway](clone-replaced-a-paused-gateway.md) (superseded)
 - [A covered mount gave two sandboxes one export name](covered-mount-hid-a-sandbox.md)
 - [SIGTERM skipped the write-back of a device whose socket was closed](detach-after-a-closed-socket.md)
 - [A forced detach reported damage that had been repaired](detach-overtaken-by-a-recovery.md)
+- [The readahead of a kernel device](device-readahead.md)
 - [A device was served without protection from memory reclaim](device-without-reclaim-protection.md)
-- [A failed attach replaced the recorded sector size](failed-attach-replaced-sector-size.md)
+- [A failed attach replaced the recorded sector size](failed-attach-replaced-sector-size.md) (superseded)
 - [A forced attach disconnected another attachment's device](forced-attach-of-foreign-device.md)
 - [A gateway acknowledged writes that it could not resume](full-state-directory.md)
 - [A gateway deadlocked on its own device](gateway-deadlocks-on-its-device.md)
 - [`host free` disconnected a device that was mounted through a loop device](host-free-and-loop-devices.md)
 - [`host free` in a container disconnected a running gateway's device](host-free-in-a-container.md)
+- [A rebooted host proves its identity with an option](host-id.md)
 - [`attach` failed if its parent ignored SIGCHLD](ignored-sigchld.md)
 - [What an attach left behind](interrupted-starts.md)
 - [A gateway that was killed right after the connect lost its device](kill-right-after-the-connect.md)
 - [A late resume corrupted ext4](late-resume-corrupted-ext4.md)
 - [`host list` reported a killed gateway as running](liveness-probes-saw-each-other.md)
 - [SIGTERM skipped a loop device in an overlayfs, and waited for another volume's](loop-devices-with-anonymous-files.md)
-- [An MBR partition with unknown content moved](mbr-partition-moved.md)
+- [An MBR partition with unknown content moved](mbr-partition-moved.md) (superseded)
 - [An ephemeral attachment returned zeros for flushed writes](overlay-write-back-errors.md)
 - [A client reconnected to another volume after its socket's directory was removed](removed-socket-directory.md)
 - [A pending resize blocked the replacement of sockets](resize-blocked-new-sockets.md)
 - [`attach` after `nbd-client -d` failed with a bare EINVAL](resume-of-a-disconnected-device.md)
+- [What a resume must prove](resume-preconditions.md)
 - [A snapshot's device was not resumed in its own sandbox](resume-refused-in-own-sandbox.md)
 - [A resume in an outage exited with 1](resume-was-not-retried.md)
 - [A stalled reload ignored a second signal](second-signal-in-a-stalled-reload.md)
-- [A volume's sector size changed between two attachments](sector-size-changed-between-attachments.md)
+- [A volume's sector size changed between two attachments](sector-size-changed-between-attachments.md) (superseded)
+- [The sector size is a property of the volume](sector-size-of-the-volume.md)
 - [A timeout of the sector size selection stopped the attach unit](sector-size-timeout-exit-code.md)
 - [`SNAPDISK_SECTOR_SIZE` prevented `attach --socket`](sector-size-variable-and-sockets.md)
+- [One scheduler for each shard](shard-scheduler.md)
 - [A signal to a writer gave another process wrong data](signal-misdirected-a-reply.md)
 - [SIGTERM lost the cached writes of a thin volume](sigterm-left-thin-volumes-uncommitted.md)
 - [A signal to a writing process ended an attachment](socket-closed-by-the-driver.md)
@@ -170,11 +191,13 @@ Each topic lists its basic designs first.
 - [What remains of abandoned writes](limits-of-abandoned-writes.md)
 - [A move hid the stopped clock of a forwarder](move-hid-stopped-clock.md)
 - [Repeated moves closed the connections of disjoint writers](moves-lost-write-history.md)
+- [One write order and one clock monitor](one-write-order.md)
 - [An abandoned write from a pause of a gateway replaced a newer one](overlapping-writes-in-one-pause.md)
 - [A gateway closed a client that was paused within a write](paused-client-lost-its-socket.md)
 - [A long backlog of a proxy replaced newer writes, and an outage closed healthy connections](proxy-backlog-above-the-read-ahead.md)
 - [The owner of a replicated volume missed a stop of its clock](replicated-owner-missed-stopped-clock.md)
 - [A short stop of the owner's clock hid an abandoned write](short-stop-of-an-owners-clock.md)
+- [Single-writer volumes](single-writer-volumes.md)
 - [A server took a sole client's writes for abandoned ones](sole-writer-counted-as-abandoned.md)
 - [A stalled move closed the connections of concurrent writers](stalled-move-lost-write-history.md)
 - [A forward step of the store's clock closes plain connections](step-of-the-stores-clock.md)
@@ -195,6 +218,7 @@ Each topic lists its basic designs first.
 - [A long store outage closed forwarded connections](long-outage-closed-forwarded-connection.md)
 - [A client of `NAME` reconnected to older content than it had read](reader-of-a-bare-name-saw-a-rollback.md)
 - [Connections that were reset before `accept` blocked the NBD port](reset-before-accept.md)
+- [Several connections commit more slowly than one](waits-of-several-connections.md)
 
 ## Administration requests
 
@@ -215,7 +239,7 @@ Each topic lists its basic designs first.
 - [Refusals for free names left objects for ever](refusals-for-free-names.md)
 - [A refused change of the settings took effect](refused-cluster-settings.md)
 - [A repeated request described another volume](repeated-requests-after-name-reuse.md)
-- [`snapshot run-schedules` hid a failover](run-of-the-schedules-hid-a-failover.md)
+- [`snapshot run-schedules` hid a failover](run-of-the-schedules-hid-a-failover.md) (superseded)
 - [A slow export lost its temporary snapshot](slow-export-lost-its-snapshot.md)
 - [Import and export failed on slow files](slow-image-files.md)
 - [A snapshot lacked a write after its server rejoined](snapshot-after-a-rejoin.md)
@@ -230,14 +254,15 @@ Each topic lists its basic designs first.
 - [Compaction rewrites snapshots, not only the head](compaction-policy.md)
 - [The cost of maintenance](maintenance-cost.md)
 - [A snapshot is an entry of the manifest](snapshots-in-the-manifest.md)
-- [The deletion of an attached snapshot failed its mount](deletion-of-an-attached-snapshot.md)
+- [The deletion of an attached snapshot failed its mount](deletion-of-an-attached-snapshot.md) (superseded)
 - [`gc` fails during a gateway's replay](gc-during-a-replay.md)
-- [GC trusted an empty listing of the index](gc-trusted-an-empty-index.md)
-- [GC dropped a snapshot whose link had no lease yet](gc-under-a-link-without-a-lease.md)
+- [GC trusted an empty listing of the index](gc-trusted-an-empty-index.md) (superseded)
+- [GC dropped a snapshot whose link had no lease yet](gc-under-a-link-without-a-lease.md) (superseded)
 - [A rewrite of snapshots used up their limit, and could restart for ever](history-rewrites.md)
 - [`gc` never ended while manifests were unavailable](jobs-with-unavailable-manifests.md)
 - [A longer interval expired snapshots early](longer-snapshot-interval.md)
 - [Maintenance beside client load](maintenance-under-load.md)
+- [A durable hold keeps an attached snapshot](snapshot-holds.md)
 - [Forks kept too much data, and `gc` did not end](space-of-forks.md)
 - [A wrong date that crossed a period boundary expired a history](wrong-date-across-a-period-boundary.md)
 - [One wrong date expired a history, and a backward step stopped a schedule](wrong-date-expired-history.md)
@@ -267,12 +292,13 @@ Each topic lists its basic designs first.
 - [A lost log state needed a command although no write was missing](lost-state-of-a-replayed-log.md)
 - [One write to a damaged block ended an attachment](partial-write-to-a-damaged-block.md)
 - [Saved blocks gave EIO although their entry's copy was intact](reads-ignored-the-entry-copy.md)
-- [A recovery and a drain trusted falsely empty listings](recovery-trusted-empty-listings.md)
+- [A recovery and a drain trusted falsely empty listings](recovery-trusted-empty-listings.md) (superseded)
 - [A refused deletion later deleted a recovered volume](refusals-on-damaged-volumes.md)
 - [One lost manifest took all snapshots of its volume](snapshots-of-a-lost-manifest.md)
 - [The repair of a lost cluster record undid a confirmed change](stale-repair-of-the-cluster-record.md)
 - [Failing idle releases stalled `gc` and `check` of a damaged volume](stall-beside-failing-idle-releases.md)
 - [One unreadable manifest blocked the collection of other volumes](unreadable-manifest-blocked-collections.md)
+- [Every empty listing is verified](verified-empty-listings.md)
 - [Wrong GET bodies made a server overwrite intact records](wrong-bodies-for-intact-records.md)
 - [A takeover stored a wrong response for a copy as its entry](wrong-body-for-an-entry-copy.md)
 
@@ -281,10 +307,11 @@ Each topic lists its basic designs first.
 - [Identity across copies of a bucket](bucket-copies.md)
 - [Clients continued on a restored or cloned bucket](clients-continued-on-bucket-copy.md)
 - [A clone with one of the original's buckets damaged the original](clone-with-a-bucket-of-the-original.md)
+- [One cluster generation instead of rewritten tokens](cluster-generation.md)
 - [A drain on the wrong bucket discarded replicas](drain-on-the-wrong-bucket.md)
-- [A healthy bucket was taken for a copy](false-bucket-copies.md)
-- [An incomplete restore kept the original's tokens](incomplete-restore-kept-tokens.md)
-- [The first start on a large restored bucket never ended](restore-exceeded-start-timeout.md)
+- [A healthy bucket was taken for a copy](false-bucket-copies.md) (superseded)
+- [An incomplete restore kept the original's tokens](incomplete-restore-kept-tokens.md) (superseded)
+- [The first start on a large restored bucket never ended](restore-exceeded-start-timeout.md) (superseded)
 - [Restores that the modification times did not cover](undetected-bucket-restores.md)
 
 ## Object store client and operation
@@ -293,7 +320,7 @@ Each topic lists its basic designs first.
 - [A false status 416 counted as a truncated object](false-status-416.md)
 - [A hanging cache disk, or an unread terminal, stopped a server](hanging-cache-disk-and-terminal.md)
 - [Running the packaging and the monitoring files](operations.md)
-- [A read of a permanently refused object never ends: open](permanently-refused-object.md)
+- [A read of a permanently refused object never ended](permanently-refused-object.md)
 - [A corrupt object stalled its readers on a store without digests or CopyObject](store-without-copy-object.md)
 - [A server aborted at its limit on threads](thread-limit.md)
 - [Flushes were acknowledged for data that the store lacked](unverified-uploads.md)
@@ -316,19 +343,20 @@ Each topic lists its basic designs first.
 ## Upgrades
 
 - [Rolling upgrades and cluster-wide settings](upgrades.md)
-- [An attach or a detach through an upgraded server was not checked during an upgrade](attach-and-detach-during-upgrades.md)
-- [Checks lapsed while an older server was left](checks-lapsed-during-upgrades.md)
+- [An attach or a detach through an upgraded server was not checked during an upgrade](attach-and-detach-during-upgrades.md) (superseded)
+- [Checks lapsed while an older server was left](checks-lapsed-during-upgrades.md) (superseded)
 - [`volume export` failed during an upgrade](export-during-upgrade.md)
 - [A socket kept its export name across another writer](export-name-after-upgrade.md)
 - [A late resume of an earlier release's gateway corrupted ext4](late-resume-of-an-earlier-release.md)
 - [A server of an older release returns after an upgrade](old-server-after-activation.md)
 - [An older server that returned after the activation acquired volumes](returned-server-acquired-volumes.md)
-- [During an upgrade from 0.1.0, a socket kept its name across another writer](socket-name-during-upgrade.md)
-- [During an upgrade, a young snapshot request lacked a write](young-request-during-an-upgrade.md)
+- [During an upgrade from 0.1.0, a socket kept its name across another writer](socket-name-during-upgrade.md) (superseded)
+- [During an upgrade, a young snapshot request lacked a write](young-request-during-an-upgrade.md) (superseded)
 
 ## Fleet and release measurements
 
 - [The fleet: 150 servers on separate machines](fleet.md)
+- [Benchmarks of earlier releases](benchmarks-of-earlier-releases.md)
 - [The first fleet runs, before release 0.1.0](fleet-first-runs.md)
 - [Fleets on one machine](fleet-on-one-machine.md)
 - [The default class beside release 0.1.0](release-comparison.md)
@@ -346,14 +374,17 @@ Each topic lists its basic designs first.
 - [Two kernel tests timed out on a loaded machine](guest-was-slow-across-cpus.md)
 - [The kernel tests' guest](kernel-guest.md)
 - [The simulator's latency limit failed in one seed of several thousand](latency-limit-and-the-wait-for-a-close.md)
+- [Expected failures that matched other bugs, and the tiers of the tests](narrow-expected-failures.md)
 - [Testing the replicated class](replication-proof.md)
 - [Three checks that had been loosened after failures](restored-latency-and-release-checks.md)
 - [Reviews of the tests that changed after `1bc0a28`](reviews-of-changed-tests.md)
 - [Second reading of the fixes after 0.1.0](second-reading-of-changed-tests.md)
+- [Tests that passed only with their seeds](seed-dependent-tests.md)
 - [A simulated attach continued after its timeout](simulated-attach-after-its-timeout.md)
 - [Bugs that the simulator found](simulation-bugs.md)
 - [A simulated compaction outlasted the check of idle releases](slow-compaction-in-the-simulator.md)
 - [Existing tests that the corrections of format version 3 changed](test-changes-of-format-3.md)
+- [Two of 20,000 simulator seeds failed](two-failing-seeds.md)
 - [Two simulated rounds destroyed all replicas of one set](two-rounds-destroyed-one-set.md)
 - [The mutations did not compile, and many were rarely detected](undetected-mutations.md)
 - [Cases that no test covered](untested-cases.md)
