@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use snapdisk_api::{CreateSnapshotRequest, RequestId};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_format::catalog::get_name_key;
 use snapdisk_format::keys::{get_log_state_key, get_manifest_key};
 use snapdisk_format::manifest::Manifest;
+use snapdisk_nbd::{Command, Request};
 use snapdisk_server::Server;
 
 use crate::gateway::start_loads;
@@ -139,4 +141,34 @@ fn new_volumes_are_spread_evenly_if_the_name_groups_are_not() {
             assert!(counts.iter().all(|count| (80..=120).contains(count)), "{counts:?}");
         },
     );
+}
+
+/// A known issue: the release confirms a waiting reply only once the owner has detected the outage. The
+/// connection of that reply follows the volume seconds after the others, and its next write has that age.
+#[test]
+#[should_panic(expected = "a move at the start of the outage closed a connection")]
+fn connections_survive_a_move_at_the_start_of_an_outage() {
+    run_for_each_shard(async |cluster, shard_index| {
+        let mut index = 0;
+        let manifest = loop {
+            let manifest = cluster.create_volume(&format!("v{index}")).await;
+            if get_volume_shard(cluster, &manifest) != shard_index {
+                break manifest;
+            }
+            index += 1;
+        };
+        let export_name = get_write_back_name(&manifest);
+        let connect = || cluster.connect(0, &export_name);
+        let (delayed, other) = futures::join!(connect(), connect());
+        // The volume has no mark yet, so the read's reply needs the shard of the log.
+        start_outage(cluster, shard_index);
+        let read = delayed.send(Request::new(Command::Read, 4096, 4096), Bytes::new());
+        cluster.sleep(0.1).await;
+        cluster.move_volume(&manifest.name, 0, 1).await;
+        cluster.sleep(2.4).await;
+        other.write(0, create_block(1)).await.unwrap();
+        read.await.unwrap();
+        let symptom = "a move at the start of the outage closed a connection";
+        expect_open_connection(delayed.write(0, create_block(2)).await, symptom);
+    });
 }
