@@ -82,7 +82,8 @@ top of the original's write.
 
 A word needs no checksum: a stale value differs from the owner's hash, which is the right answer for a write that this copy never sent. Each link rehashes the writes that
 the owner lacks, since the resume has replaced them by empty ones. A write buffer within 0.25 MiB of 218.5 MiB, or of that plus a multiple of 256 MiB, leaves no word.
-Its resume is refused if the owner has such a write that the gateway did not know to be durable.
+At first its resume was refused if the owner had such a write: an independent test, by a model, lost the mount in 4 of 4 runs with `--write-buffer 229MB`. Rounding the size would
+not have helped a gateway that reloads from `1360de2b`. So such a header keeps one hash in the field that marks a detach, which is unused while writes are sent.
 
 The durable hash is now stored before its number, and its checksum includes that number. A resume finds the number that matches, so no kill leaves the hash unknown.
 

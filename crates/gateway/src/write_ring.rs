@@ -34,6 +34,9 @@ const PAGE_BYTES: u64 = 256 << 10;
 const FIELD_CHECKSUM_BITS: u32 = 16;
 const _: () = assert!(WRITE_HASH_BITS + FIELD_CHECKSUM_BITS <= u64::BITS);
 
+/// The low bits of a word with a sent hash. No field has them, since its lowest bit is set.
+const SENT_HASH_TAG: u16 = 0x5a5a;
+
 /// The discriminant is the offset.
 #[derive(Clone, Copy, Debug)]
 enum Field {
@@ -41,6 +44,7 @@ enum Field {
     DurableNumber = 8,
     /// The position of a record at or before the first that is not durable.
     StartPosition = 16,
+    /// In a header without spare words, a sent hash can replace the value 0. No write follows a detach.
     IsDetaching = 24,
     /// The last write that has no record, since no memory was available.
     UnrecordedNumber = 32,
@@ -121,7 +125,9 @@ impl WriteRing {
     pub fn recover_writes(&mut self) -> Result<Recovered, GatewayError> {
         let last = self.load_field(Field::LastNumber)?;
         let durable = self.recover_durable_number(last)?;
-        let is_detaching = self.load_field(Field::IsDetaching)? != 0;
+        let has_sent_hash =
+            self.memory.load_header_word(Field::IsDetaching as u64) as u16 == SENT_HASH_TAG;
+        let is_detaching = !has_sent_hash && self.load_field(Field::IsDetaching)? != 0;
         // A killed process may have left the record of another write with this number.
         let unrecorded = self.load_field(Field::UnrecordedNumber)?;
         let mut last_recorded = last;
@@ -206,16 +212,19 @@ impl WriteRing {
         if distance >= self.memory.get_spare_word_count().max(1) {
             return false;
         }
-        if let Some(offset) = self.memory.find_spare_word(number) {
-            self.memory.store_header_word(offset, hash.0);
-        }
+        let word = hash.0 << FIELD_CHECKSUM_BITS | u64::from(SENT_HASH_TAG);
+        self.memory.store_header_word(self.get_sent_hash_offset(number), word);
         true
     }
 
     /// For a write that was not sent, the result is a value that no owner has for `number`.
     pub fn load_sent_hash(&self, number: u64) -> WriteHash {
-        let offset = self.memory.find_spare_word(number);
-        WriteHash(offset.map_or(0, |offset| self.memory.load_header_word(offset)))
+        let word = self.memory.load_header_word(self.get_sent_hash_offset(number));
+        WriteHash(word >> FIELD_CHECKSUM_BITS)
+    }
+
+    fn get_sent_hash_offset(&self, number: u64) -> u64 {
+        self.memory.find_spare_word(number).unwrap_or(Field::IsDetaching as u64)
     }
 
     /// Call it before any write up to `applied` completes.

@@ -14,6 +14,7 @@ use crate::harness::{
 
 /// The size of the ring's header with the default write buffer. No write gets a record.
 const FULL_MEMORY_BYTES: u64 = 4096;
+const WRITE_BUFFER_BYTES: u32 = 192 << 20;
 
 struct Host {
     name: &'static str,
@@ -25,10 +26,18 @@ struct Host {
 
 impl Host {
     async fn attach_volume(cluster: &Cluster, memory: TestMemory) -> Self {
+        Self::attach_with_write_buffer(cluster, memory, WRITE_BUFFER_BYTES).await
+    }
+
+    async fn attach_with_write_buffer(
+        cluster: &Cluster,
+        memory: TestMemory,
+        write_buffer_bytes: u32,
+    ) -> Self {
         cluster.create_volume("v0").await;
         cluster.move_volume("v0", 0, 0).await;
         let mode = StartMode::Resumable(Box::new(memory.clone()));
-        Self::start_gateway(cluster, "original", mode, memory).await.unwrap()
+        Self::start_gateway(cluster, "original", mode, memory, write_buffer_bytes).await.unwrap()
     }
 
     /// Starts a gateway on the host `name`, with a copy of this host's state.
@@ -39,7 +48,7 @@ impl Host {
     ) -> Result<Self, GatewayError> {
         let memory = self.memory.copy_content();
         let mode = StartMode::Resume(self.gateway.get_resume_state(), Box::new(memory.clone()));
-        Self::start_gateway(cluster, name, mode, memory).await
+        Self::start_gateway(cluster, name, mode, memory, WRITE_BUFFER_BYTES).await
     }
 
     async fn start_gateway(
@@ -47,11 +56,13 @@ impl Host {
         name: &'static str,
         mode: StartMode,
         memory: TestMemory,
+        write_buffer_bytes: u32,
     ) -> Result<Self, GatewayError> {
         let process = cluster.simulation.start_process(name, 0);
         let servers = cluster.nodes.iter().map(|node| node.name.clone()).collect();
-        let (config, network) =
-            (GatewayConfig::new("v0", servers, name), cluster.network.get_host_network(name));
+        let config =
+            GatewayConfig { write_buffer_bytes, ..GatewayConfig::new("v0", servers, name) };
+        let network = cluster.network.get_host_network(name);
         let start = NbdGateway::start(process.get_runtime(), network.clone(), config, mode);
         let gateway = process.run_task(start).await.unwrap()?;
         let (served, listener) = (gateway.clone(), cluster.network.listen(name, name));
@@ -192,6 +203,23 @@ fn sole_gateway_with_unrecorded_writes_is_resumed_at_any_time() {
             let resumed = host.resume_copy(cluster, "resumed").await.unwrap();
             write_blocks(&resumed, 2).await.unwrap();
             assert!(resumed.read_block(199).await == create_block(2));
+            resumed.gateway.detach().await.unwrap();
+        });
+    }
+}
+
+/// The page table of a write buffer of 218.5 MiB would fill the ring's header.
+#[test]
+fn sole_gateway_with_unrecorded_writes_is_resumed_with_any_write_buffer() {
+    for write_buffer_bytes in (872..877).map(|page_count| page_count << 18) {
+        run_configured_cluster(1, disable_write_back, async |cluster| {
+            let memory = TestMemory::with_max_bytes(FULL_MEMORY_BYTES * 2);
+            let host = Host::attach_with_write_buffer(cluster, memory, write_buffer_bytes).await;
+            drop(host.client.write(0, create_block(1)));
+            cluster.sleep(0.005).await;
+            host.process.crash();
+            let resumed = host.resume_copy(cluster, "resumed").await.unwrap();
+            assert!(resumed.read_block(0).await == create_block(1));
             resumed.gateway.detach().await.unwrap();
         });
     }
