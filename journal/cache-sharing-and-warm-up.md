@@ -60,5 +60,18 @@ incident, and include the three changes above.
 | Commit p99, ms | 124, 159, 116 | 134, 154, 154 |
 | A server's drain and exit, s | 3.2 to 5.8 | 2.8 to 3.2 |
 
-Before the incident, both had a commit p99 of 76 to 79 ms, a read p99 of 3 to 6 ms, and 565 PUTs a second. The failover's stall grew by about 0.3 s, probably since the
-warm-up's GETs compete with the remaining acquisitions. Delaying the warm-up was not tried.
+Before the incident, both had a commit p99 of 76 to 79 ms, a read p99 of 3 to 6 ms, and 565 PUTs a second. The failover's stall grew by about 0.3 s.
+
+## Delaying the warm-up
+
+The warm-up's GETs competed with the remaining acquisitions, so it now starts 1 s after its volume's acquisition. The three variants ran the same kill six times,
+side by side on separate cores, with a release build without LTO. The ranges cover the 8 s from the kill.
+
+| warm-up starts | longest commit, ms | commit p99, ms | commit p99 of the third second, ms | read p99 of each second from the fourth, ms |
+|---|---|---|---|---|
+| at once | 1,242 to 1,675 | 916 to 1,280 | 77 to 85 | 2 to 52 |
+| after 1 s | 772 to 988 | 549 to 775 | 77 to 788 | 3 to 12 |
+| never | 749 to 1,133 | 521 to 776 | 76 to 83 | 103 to 108 |
+
+The delay separates the two stalls, but does not remove the second one: the burst of GETs still slows commits by several hundred milliseconds. The emulated
+store had one core, which may be the cause. A limit on the warm-up's rate of GETs was not tried.

@@ -1,6 +1,7 @@
 //! Reads: the overlay first, then the block map.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rangemap::RangeSet;
@@ -22,6 +23,9 @@ use super::{Reply, Session, Volume, VolumeError};
 const MAX_OVERLAY_BLOCKS_PER_STEP: u64 = 1024;
 /// Likewise for the logged blocks that a warm-up lists, before the volume has a client.
 const MAX_WARM_UP_BLOCK_COUNT: u64 = 32 << 10;
+/// After a failover, the other acquisitions and the gateways' replays complete within this delay.
+/// A warm-up's GETs would slow them. See `journal/cache-sharing-and-warm-up.md`.
+const WARM_UP_DELAY: Duration = Duration::from_secs(1);
 
 /// Where consecutive blocks were at one instant. Equal plans yield equal content.
 #[derive(Debug, PartialEq, Eq)]
@@ -82,7 +86,9 @@ impl Volume {
         {
             return;
         }
+        let delay = self.0.context.runtime.sleep(WARM_UP_DELAY);
         self.spawn_until_ended(async move {
+            delay.await;
             let prefetch_segments = async {
                 // A read that needs a damaged page reports the error.
                 if let Ok(table) = read_segment_table(&object_cache, &manifest.root).await {
