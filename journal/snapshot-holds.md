@@ -42,7 +42,7 @@ The last two items had one cause: a hold belonged to a process. A clone of that 
 one's detach lost a deleted snapshot. And a reloaded process needed a new one before it served.
 
 Now a hold belongs to a link, which two copies of a gateway cannot share. A link opens under the previous link's hold, without a PUT. The gateway then stores the
-new hold in the background, and releases the previous one at that link's server. The server ignores the release if the link is still open, since another copy must
+new hold in the background, and releases the previous one at that link's server. The server ignores the release if the link stays open, since another copy must
 be using it. Only the first link of an attachment waits for a PUT. A reconnection costs two PUTs, a GET and a DELETE more, none of which delays a read.
 
 | Option, not built | Defect |
@@ -53,7 +53,11 @@ be using it. Only the first link of an attachment waits for a PUT. A reconnectio
 | Never release a replaced hold | Each restart of a server would leave a hold for each of its gateways. |
 
 No rule can protect a copy that has not reached a server since another copy replaced their common hold, because that history equals an ordinary reconnection.
-It has the lease's 25 to 30 minutes. A hold leaks if its server misses the close of the link for 2.5 s, but receives the release.
+It has the lease's 25 to 30 minutes.
+
+At first the server waited only 0.5 s for the link's close. An independent test, by a model, dropped the packets of just that connection, and each failover then
+leaked a hold. The server now keeps waiting in the background for the link's receive timeout of 10 s. The cost is that a copy whose link ends within those 10 s also
+relies on the lease until it reconnects. A hold still leaks if the server stops during that wait.
 
 ## Tests
 

@@ -36,7 +36,7 @@ use crate::export::{Export, MAX_INLINE_READ_BYTES, Reservation};
 const MAX_OUTSTANDING_COMMAND_COUNT: usize = 1024;
 
 /// A gateway that sends nothing for this long no longer keeps its attachment from expiring.
-const RECEIVE_TIMEOUT: Duration = GATEWAY_HEARTBEAT_INTERVAL.saturating_mul(5);
+pub(super) const RECEIVE_TIMEOUT: Duration = GATEWAY_HEARTBEAT_INTERVAL.saturating_mul(5);
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A running host answers a TCP keepalive probe each second, also for a paused process.

@@ -14,6 +14,7 @@ use snapdisk_records::{read_manifest, read_snapshot_source};
 use snapdisk_runtime::{Task, Watch};
 use snapdisk_store::Store;
 
+use super::link::RECEIVE_TIMEOUT;
 use super::refusal::{convert_attachment_error, convert_store_error};
 use super::snapshot_lease::{has_lease, renew_lease, write_lease};
 
@@ -103,14 +104,28 @@ pub(super) async fn open_leased_snapshot(
 /// link. The lease keeps the snapshot for a copy that has yet to open its own link, and for a
 /// collection whose listing misses both `hold` and its successor.
 pub(super) async fn release_hold(
-    node: &Node,
+    node: &Arc<Node>,
     link_holds: &LinkHolds,
     hold: SnapshotHold,
 ) -> Result<(), Refusal> {
-    let link_close = link_holds.wait_until(|ids| !ids.contains(&hold.id));
-    if node.runtime.timeout(LINK_CLOSE_TIMEOUT, link_close).await.is_err() {
-        return Ok(());
+    let (task_node, link_holds) = (node.clone(), link_holds.clone());
+    let is_closed = move |ids: &Vec<AttachmentId>| !ids.contains(&hold.id);
+    if node.runtime.timeout(LINK_CLOSE_TIMEOUT, link_holds.wait_until(is_closed)).await.is_ok() {
+        return replace_hold_with_lease(node, hold).await;
     }
+    // If the network has lost the link's close, the link ends within `RECEIVE_TIMEOUT`.
+    node.runtime.spawn_detached(async move {
+        let link_close = link_holds.wait_until(is_closed);
+        if task_node.runtime.timeout(RECEIVE_TIMEOUT, link_close).await.is_ok()
+            && let Err(error) = replace_hold_with_lease(&task_node, hold).await
+        {
+            tracing::warn!(?hold, %error, "cannot release the hold of a closed link");
+        }
+    });
+    Ok(())
+}
+
+async fn replace_hold_with_lease(node: &Node, hold: SnapshotHold) -> Result<(), Refusal> {
     // Without the hold, the volume may be gone, and no collection would delete the lease.
     if has_hold(&node.store, hold).await? {
         write_lease(node, hold.volume, hold.snapshot).await?;

@@ -3,7 +3,7 @@
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::Schedule;
 use snapdisk_format::snapshot_hold::SnapshotHold;
-use snapdisk_protocol::gateway::Call;
+use snapdisk_protocol::gateway::{Call, OpenedSnapshot};
 use snapdisk_server::ServerConfig;
 use snapdisk_store::{PutCondition, StoreBackend};
 
@@ -345,4 +345,19 @@ fn deleted_snapshot_outlasts_the_detach_of_a_clone_during_a_partition_of_its_gat
             },
         );
     }
+}
+
+#[test]
+fn hold_is_released_if_the_close_of_its_link_is_lost() {
+    run_cluster(1, async |cluster| {
+        drop(start_sandbox(cluster).await);
+        let objects = cluster.objects.list_objects("volumes/");
+        let hold = objects.iter().find_map(|object| SnapshotHold::parse_key(&object.key)).unwrap();
+        let call = Call::OpenSnapshot { hold, holder: GATEWAY_HOST.into(), is_confirmed: false };
+        let _silent_link = send_gateway_call::<OpenedSnapshot>(cluster, call).await.unwrap();
+        send_gateway_call::<()>(cluster, Call::ReleaseHold(hold)).await.unwrap();
+        assert_eq!(count_objects(cluster, "/holds/"), 1);
+        cluster.sleep(15.0).await;
+        assert_eq!(count_objects(cluster, "/holds/"), 0);
+    });
 }
