@@ -178,7 +178,7 @@ impl Cluster {
                 name: format!("server-{index}"),
                 address: format!("server-{index}:10809"),
                 failure_domain: format!("domain-{}", index % FAILURE_DOMAIN_COUNT),
-                shards: VirtualShards::new(store.clone(), config.shard_count),
+                shards: VirtualShards::new(store.clone(), damage.clone(), config.shard_count),
                 store,
                 triggers,
                 disk: SimulatedDisk::new(simulation),

@@ -17,14 +17,20 @@ use snapdisk_store::{
 
 pub struct VirtualShards {
     backend: Arc<dyn StoreBackend>,
+    /// The objects of `backend`, without its latency and faults.
+    direct_backend: Arc<dyn StoreBackend>,
     /// The path of each shard, if it has a fault of its own.
     faulty_paths: Vec<Mutex<Option<Arc<FaultyStore>>>>,
 }
 
 impl VirtualShards {
-    pub fn new(backend: Arc<dyn StoreBackend>, shard_count: usize) -> Arc<Self> {
+    pub fn new(
+        backend: Arc<dyn StoreBackend>,
+        direct_backend: Arc<dyn StoreBackend>,
+        shard_count: usize,
+    ) -> Arc<Self> {
         let faulty_paths = (0..shard_count).map(|_| Mutex::default()).collect();
-        Arc::new(Self { backend, faulty_paths })
+        Arc::new(Self { backend, direct_backend, faulty_paths })
     }
 
     pub fn set_faults(&self, runtime: &Runtime, shard_index: usize, faults: Option<FaultConfig>) {
@@ -75,17 +81,24 @@ impl StoreBackend for VirtualShards {
         self.backend.list(prefix, start_after).await
     }
 
+    /// A real shard returns a full page of its own keys in one round trip. So only the first page of
+    /// `backend` has latency and faults, and `direct_backend` replaces the keys of other shards.
     async fn list_shard(&self, request: ListRequest<'_>) -> Result<ListResponse, RequestError> {
-        let start_after = request.continuation_token.or(request.start_after);
-        let mut page = self.get_path(request.shard_index).list(request.prefix, start_after).await?;
-        let (last_object, object_count) = (page.objects.last().cloned(), page.objects.len());
-        page.objects.retain(|object| self.get_shard_index(&object.key) == request.shard_index);
-        Ok(match last_object {
-            Some(last) if page.is_truncated && page.objects.len() < object_count => {
-                ListResponse::Partial { objects: page.objects, continuation_token: last.key }
-            }
-            _ => ListResponse::Page(page),
-        })
+        let mut page =
+            self.get_path(request.shard_index).list(request.prefix, request.start_after).await?;
+        let (page_size, mut objects) = (page.objects.len(), Vec::new());
+        loop {
+            let next_cursor =
+                page.objects.last().filter(|_| page.is_truncated).map(|last| last.key.clone());
+            page.objects.retain(|object| self.get_shard_index(&object.key) == request.shard_index);
+            objects.extend(page.objects);
+            let Some(cursor) = next_cursor.filter(|_| objects.len() < page_size) else {
+                let is_truncated = page.is_truncated || objects.len() > page_size;
+                objects.truncate(page_size);
+                return Ok(ListResponse::Page(ListPage { objects, is_truncated }));
+            };
+            page = self.direct_backend.list(request.prefix, Some(&cursor)).await?;
+        }
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
