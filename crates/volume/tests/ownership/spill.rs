@@ -97,7 +97,10 @@ fn damaged_map_holds_no_log_and_loses_no_write() {
 
 #[test]
 fn damaged_block_in_a_closed_log_keeps_only_that_log() {
-    run_test(async |fixture| {
+    run_test(async |mut fixture| {
+        // The takeover's warm-up would otherwise cache the block before its entry is removed.
+        fixture.storage_config =
+            ObjectCacheConfig { memory_cache_bytes: 0, ..fixture.storage_config };
         let first = fixture.start_server("a").await;
         save_block(&first.open_session(VOLUME, PLAIN).await, 0, 1).await;
         // A renewal lists the volume in the log state, since the fixture has no volume index.
