@@ -20,6 +20,6 @@ and each failed mount needs an unmount, a forced attach and a restart of its pro
 | The unit's `TimeoutStopSec` | It stays at 6 minutes, so that an outage does not block a host's shutdown. |
 
 **Cost.** Every other permanent stall now also lasts a day: a killed gateway that nobody resumes, a revoked credential, a restored bucket.
-`host free` ends those at once. A [refused object](permanently-refused-object.md) got a timeout of its own.
+`host free --force` ends the first at once, and two signals to the gateway end the others. A [refused object](permanently-refused-object.md) got a timeout of its own.
 
 **Tests.** `busy_volume_and_deleted_snapshot_outlast_an_outage_of_hours` in virtual time, and `reload_passes_a_longer_stall_timeout_to_the_driver` on a kernel.
