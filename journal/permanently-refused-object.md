@@ -24,9 +24,13 @@ the memory of their replies, up to their volume's share.
 The argument above still holds: no timeout can tell the two histories apart. But a gateway used to end such a read after 5 minutes, by failing
 the whole mount. Once its [stall timeout became a day](day-long-stall-timeout.md), that read would have hung for a day.
 
-A read now fails with EIO after five intervals of 60 s, each of which began with a successful GET of the volume's manifest. A rejection of the
+A read now fails with EIO after five intervals of 60 s, each of which began with a successful GET of the manifest of the volume that wrote the segment. A rejection of the
 credentials, the bucket or its key also fails that GET, so those still only stall. The last interval separates the last control read from the
 rejection that counts. Otherwise a repair between a rejection and the control read would fail the read.
 
+The first version read the manifest of the client's own volume. An independent test, by a model, showed that this fails for a fork, whose
+source can be on another shard: while that whole shard rejected requests, the fork's reads got EIO. The control read now goes to the
+segment's shard. A read of a refused log entry has no such control, so it still waits, as does one whose source has no manifest any more.
+
 **Cost:** a plain client now gets EIO for an object whose access is restored after more than 5 minutes. A write of a part of such a block, and a
-block status, still wait. `refused_objects.rs` has both cases.
+block status, still wait. `refused_objects.rs` has these cases.

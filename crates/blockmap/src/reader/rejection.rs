@@ -1,11 +1,11 @@
 //! A client's read stalls while the store rejects it, as its writes do, since an I/O error can shut
 //! a filesystem down. The read fails only if the store refuses its object for minutes, but serves
-//! the volume's manifest. See `journal/permanently-refused-object.md`.
+//! the manifest of the volume that wrote it. See `journal/permanently-refused-object.md`.
 
 use std::time::Duration;
 
-use snapdisk_format::VolumeId;
-use snapdisk_format::keys::get_manifest_key;
+use snapdisk_format::ObjectId;
+use snapdisk_format::keys::{get_manifest_key, parse_object_key};
 use snapdisk_records::ObjectError;
 use snapdisk_runtime::{Instant, Runtime};
 
@@ -24,8 +24,9 @@ pub struct RejectionTimer {
 }
 
 impl RejectionTimer {
-    /// Records a rejection of the read, and returns whether the read must fail.
-    pub async fn check_expiry(&mut self, object_cache: &ObjectCache, volume: VolumeId) -> bool {
+    /// Records that the store has rejected the object `key`, and returns whether the read must fail.
+    pub async fn check_expiry(&mut self, object_cache: &ObjectCache, key: &str) -> bool {
+        let Some(ObjectId::Segment(segment)) = parse_object_key(key) else { return false };
         let runtime = object_cache.get_runtime();
         if runtime.now() < self.interval_end {
             return false;
@@ -33,9 +34,11 @@ impl RejectionTimer {
         if self.interval_count == MAX_INTERVAL_COUNT {
             return true;
         }
-        // A rejection of the credentials, the bucket or its encryption key also fails this read.
-        let key = get_manifest_key(volume);
-        let is_served = Box::pin(object_cache.get_store().get(&key)).await.is_ok();
+        // A rejection of the credentials, the bucket or its encryption key also fails this read,
+        // since it goes to the segment's shard. The manifest of a fork may be on another shard.
+        let manifest_key = get_manifest_key(segment.volume);
+        let manifest = Box::pin(object_cache.get_store().get(&manifest_key)).await;
+        let is_served = matches!(manifest, Ok(Some(_)));
         self.interval_count = if is_served { self.interval_count + 1 } else { 0 };
         self.interval_end = runtime.now() + CONTROL_READ_INTERVAL;
         false
@@ -49,13 +52,14 @@ pub async fn delay_rejected_read(runtime: &Runtime) {
 
 pub async fn retry_rejected_read<T, F: Future<Output = Result<T, ObjectError>>>(
     object_cache: &ObjectCache,
-    volume: VolumeId,
     read: impl Fn() -> F,
 ) -> Result<T, ObjectError> {
     let mut timer = RejectionTimer::default();
     loop {
         match read().await {
-            Err(ObjectError::Store(_)) if !timer.check_expiry(object_cache, volume).await => {
+            Err(ObjectError::Store(error))
+                if !timer.check_expiry(object_cache, &error.key).await =>
+            {
                 delay_rejected_read(object_cache.get_runtime()).await;
             }
             result => return result,

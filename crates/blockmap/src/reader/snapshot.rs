@@ -99,14 +99,12 @@ impl SnapshotReader {
         let runtime = object_cache.get_runtime();
         loop {
             let root = self.get_root();
-            let error =
-                match retry_rejected_read(object_cache, self.volume, || read(root.clone())).await {
-                    Err(error @ ObjectError::Missing { .. }) => error,
-                    result => return result,
-                };
+            let error = match retry_rejected_read(object_cache, || read(root.clone())).await {
+                Err(error @ ObjectError::Missing { .. }) => error,
+                result => return result,
+            };
             let read_manifest = || read_snapshot_source(object_cache.get_store(), self.volume);
-            let manifest =
-                Box::pin(retry_rejected_read(object_cache, self.volume, read_manifest)).await?;
+            let manifest = Box::pin(retry_rejected_read(object_cache, read_manifest)).await?;
             let snapshot = manifest.find_snapshot(self.snapshot).filter(|found| found.root != root);
             *self.root.lock() = snapshot.ok_or(error)?.root.clone();
             runtime.mark_coverage("snapshot_root_replaced");

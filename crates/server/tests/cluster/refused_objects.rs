@@ -66,3 +66,20 @@ fn read_outlasts_the_rejection_of_all_objects_of_its_volume() {
         }
     });
 }
+
+/// As when the shard of the source rejects all requests, and the shard of the fork serves them.
+#[test]
+fn read_of_a_fork_outlasts_the_rejection_of_all_objects_of_its_source() {
+    run_configured_cluster(2, disable_warm_up, async |cluster| {
+        let source = cluster.create_volume("v0").await.id;
+        cluster.write_block("v0", 0, 1).await;
+        cluster.fork_volume("v0", "fork").await;
+        reject_reads(cluster, &format!("volumes/{source}/"));
+        let client = cluster.connect(1, "fork").await;
+        let mut read = Box::pin(client.read(0, BLOCK_BYTES));
+        let result = cluster.runtime.timeout(READ_TIMEOUT, &mut read).await;
+        assert!(result.is_err(), "the read ended during the rejection: {result:?}");
+        cluster.nodes.iter().for_each(|node| node.set_store_faults(FaultConfig::default()));
+        assert_eq!(read.await.unwrap(), create_block(1));
+    });
+}

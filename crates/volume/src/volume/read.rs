@@ -107,16 +107,18 @@ impl Session {
         length: u32,
     ) -> Result<Unconfirmed<'_, Bytes>, VolumeError> {
         let mut plan = self.create_plan(offset, length.into()).await?;
-        let (volume, mut timer) = (&self.volume.0, RejectionTimer::default());
+        let (object_cache, mut timer) =
+            (&self.volume.0.context.object_cache, RejectionTimer::default());
         loop {
             let fetch = |plan| async move {
                 Ok(slice_request(self.read_planned_blocks(plan).await?.into(), offset, length))
             };
             match self.start_proof(Reply::Query, &plan).fetch_content(fetch).await {
                 Ok(data) => return Ok(data),
-                Err(FetchError::Object(error @ ObjectError::Store(_)))
-                    if timer.check_expiry(&volume.context.object_cache, volume.id).await =>
+                Err(FetchError::Object(ObjectError::Store(error)))
+                    if timer.check_expiry(object_cache, &error.key).await =>
                 {
+                    let error = ObjectError::Store(error);
                     return Err(self
                         .volume
                         .confirm_reply(Reply::ManifestLookup, error)
