@@ -356,6 +356,7 @@ Each topic lists its basic designs first.
 ## Fleet and release measurements
 
 - [The fleet: 150 servers on separate machines](fleet.md)
+- [Benchmarks after the peer confirmations](benchmarks-after-peer-confirmations.md)
 - [Benchmarks of earlier releases](benchmarks-of-earlier-releases.md)
 - [The first fleet runs, before release 0.1.0](fleet-first-runs.md)
 - [Fleets on one machine](fleet-on-one-machine.md)
