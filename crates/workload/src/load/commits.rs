@@ -56,7 +56,7 @@ impl CommitLoad {
         let mut random = target.create_random(self.seed);
         let offsets = ZipfOffsets::new(target.get_span_bytes());
         let readable_blocks = ReadableBlocks::default();
-        let end = target.runtime.now() + self.duration;
+        let start = target.runtime.now();
         let mut create_schedule = |metric, rate, max_in_flight| Schedule {
             target,
             recorder,
@@ -64,7 +64,8 @@ impl CommitLoad {
             arrivals: self.arrivals,
             rate,
             max_in_flight,
-            end,
+            start,
+            end: start + self.duration,
             random: ChaCha8Rng::from_rng(&mut random),
         };
         let commits =
@@ -171,6 +172,7 @@ struct Schedule<'a> {
     arrivals: Arrivals,
     rate: f64,
     max_in_flight: usize,
+    start: Instant,
     end: Instant,
     random: ChaCha8Rng,
 }
@@ -231,7 +233,7 @@ impl Schedule<'_> {
             Arrivals::Periodic => random.random(),
             Arrivals::Poisson => random.sample(Exp1),
         };
-        let first = advance(self.target.runtime.now(), phase);
+        let first = advance(self.start, phase);
         let times = successors(first, move |time| match arrivals {
             Arrivals::Periodic => advance(*time, 1.0),
             Arrivals::Poisson => advance(*time, random.sample(Exp1)),
