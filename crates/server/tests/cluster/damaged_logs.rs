@@ -242,3 +242,25 @@ fn server_replaces_its_lost_member_entry() {
         assert_eq!(cluster.objects.list_objects("cluster/members/"), members);
     });
 }
+
+/// Without the record of its peer set, nothing identifies the process of the log's owner.
+#[test]
+#[should_panic(expected = "the restarted owner did not prove its earlier exit")]
+fn restarted_owner_needs_no_declaration_after_the_loss_of_its_state_before_its_first_set() {
+    run_cluster(2, async |cluster| {
+        prepare_volume(cluster).await;
+        write_block(cluster, 3).await;
+        let log = get_owner_log(cluster).await;
+        cluster.kill_node(0);
+        cluster.damage_object(get_log_state_key(log), Damage::Corrupt).await;
+        // As if the owner had crashed before it stored the record.
+        cluster.damage_object(snapdisk_format::keys::get_peer_set_key(log), Damage::Missing).await;
+        cluster.nodes[0] = cluster.start_node(0).await;
+        cluster.sleep(70.0).await;
+        if let Err(error) = recover_volume(cluster, 1).await {
+            assert!(error.message.contains("declare-lost"), "{error}");
+            panic!("the restarted owner did not prove its earlier exit: {error}");
+        }
+        expect_block(cluster, "v0", 3).await;
+    });
+}
