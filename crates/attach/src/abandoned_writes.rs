@@ -94,6 +94,11 @@ impl AbandonedWriteFilter {
         })
     }
 
+    /// See [`ChunkStorage::limit_uncharged_memory`].
+    pub fn limit_uncharged_memory(&self) {
+        self.chunk_storage.limit_uncharged_memory();
+    }
+
     /// Keeps the arrival times exact while `future` runs, and no connection is served.
     pub async fn sample_sockets_during<T>(&self, future: impl Future<Output = T>) -> T {
         let mut future = std::pin::pin!(future);

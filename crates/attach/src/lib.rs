@@ -16,6 +16,7 @@ mod transmission;
 pub use abandoned_writes::{InheritedGuard, SpillFileFactory};
 pub use listener::Negotiation;
 pub use nbd_gateway::NbdGateway;
+pub use snapdisk_block::MemoryPool;
 pub use snapdisk_gateway::{
     AttachmentHistory, ClusterMatch, GatewayConfig, GatewayError, GatewayStatistics, HoldRegistry,
     ResumeState, ServerDiscovery, SharedMemory, StartMode,

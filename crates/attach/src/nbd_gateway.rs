@@ -185,6 +185,9 @@ impl NbdGateway {
             self.gateway.is_single_writer(),
             self.get_config().skip_overwrite_waits,
         );
+        if self.get_config().memory_pool.is_some() {
+            filter.limit_uncharged_memory();
+        }
         SocketServer { filter, runtime, device, names }
     }
 

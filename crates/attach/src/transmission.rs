@@ -4,11 +4,14 @@ use std::cell::Cell;
 use std::io;
 use std::ops::Range;
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use snapdisk_block::{BlockDevice, Operation, Write, WriteSubmission};
+use snapdisk_block::{
+    BlockDevice, MemoryAccount, MemoryCharge, Operation, QueryKind, Write, WriteSubmission,
+};
 use snapdisk_nbd::{
     Command, Features, ReplyQueue, ReplySlot, Request, RequestReader, ServerTransmission,
     TransportError,
@@ -27,6 +30,9 @@ const PAYLOAD_INTERVAL_COUNT: u32 = 60;
 
 /// The interval at which a connection checks that its client has not closed it.
 const OPEN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The interval at which a request retries a memory pool that other devices have filled.
+const CHARGE_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ConnectionEnd {
@@ -75,6 +81,23 @@ pub(crate) async fn serve_requests(
         .map_or(ConnectionEnd::Failure, |(end, ())| end)
 }
 
+/// Calls `free_memory` before each wait.
+async fn acquire_charge(
+    runtime: &Runtime,
+    account: &Arc<MemoryAccount>,
+    size_bytes: u64,
+    free_memory: impl Fn(),
+) -> MemoryCharge {
+    let _queue_position = account.lock_wait_queue().await;
+    loop {
+        if let Some(charge) = account.try_charge(size_bytes) {
+            return charge;
+        }
+        free_memory();
+        runtime.timeout(CHARGE_RETRY_INTERVAL, account.wait_for_release()).await.ok();
+    }
+}
+
 struct Client<'a> {
     runtime: &'a Runtime,
     device: &'a dyn BlockDevice<ClientReply>,
@@ -113,10 +136,17 @@ impl Client<'_> {
     async fn submit_request(
         &mut self,
         request: Request,
-        slot: ReplySlot,
+        mut slot: ReplySlot,
     ) -> Result<(), TransportError> {
+        let operation = request.to_operation().expect("the request is valid, and is not DISC");
+        if let (Operation::Query(query), Some(account)) =
+            (operation, self.device.get_read_account())
+            && query.kind == QueryKind::Read
+        {
+            slot.set_guard(acquire_charge(self.runtime, account, query.length.into(), || {}).await);
+        }
         let reply = ClientReply::Connection { request, slot };
-        match request.to_operation().expect("the request is valid, and is not DISC") {
+        match operation {
             Operation::Query(query) => self.device.submit_query(query, reply),
             Operation::Flush => self.device.submit_flush(reply),
             Operation::Write { offset, kind, is_fua } => {
@@ -125,8 +155,16 @@ impl Client<'_> {
                 let write_buffer = self.device.get_write_buffer();
                 let permit = write_buffer.acquire_permit(request.get_payload_length());
                 let permit = self.guard.wait_as_writer(permit).await;
+                let mut charge = None;
+                if let Some(account) = &write_buffer.account {
+                    let (size_bytes, device) = (permit.num_permits() as u64, self.device);
+                    let wait = acquire_charge(self.runtime, account, size_bytes, || {
+                        device.request_write_back()
+                    });
+                    charge = Some(self.guard.wait_as_writer(wait).await);
+                }
                 let payload = self.read_payload().await?;
-                let write = Write { offset, kind, payload, is_fua, permit };
+                let write = Write { offset, kind, payload, is_fua, permit, charge };
                 if let Err(refusal) = self.submit_write(write, &range, reply).await? {
                     self.runtime.mark_coverage("gateway_abandoned_write");
                     tracing::info!(?range, %refusal, "refused a write");

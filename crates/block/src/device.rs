@@ -1,9 +1,12 @@
 //! The interface of a block device.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::memory_pool::{MemoryAccount, MemoryCharge};
 use crate::request::{Query, WriteKind};
 use crate::result::Completion;
 use crate::write_buffer::WriteBuffer;
@@ -22,6 +25,8 @@ pub struct Write {
     pub is_fua: bool,
     /// From [`WriteBuffer::acquire_permit`].
     pub permit: OwnedSemaphorePermit,
+    /// From [`WriteBuffer::account`].
+    pub charge: Option<MemoryCharge>,
 }
 
 #[must_use]
@@ -42,6 +47,12 @@ pub trait BlockDevice<C: Completion>: Send + Sync {
     fn get_info(&self) -> DeviceInfo;
 
     fn get_write_buffer(&self) -> &WriteBuffer;
+
+    /// Returns the account for the replies to reads, if the device shares a memory limit.
+    fn get_read_account(&self) -> Option<&Arc<MemoryAccount>>;
+
+    /// Starts to make all writes durable, which frees their memory.
+    fn request_write_back(&self);
 
     /// Returns 0 before the first write.
     fn get_last_write_number(&self) -> u64;

@@ -77,6 +77,14 @@ pub async fn trim_heap_periodically() {
     }
 }
 
+/// Each arena keeps freed memory, and by default the threads of a large host create hundreds.
+#[cfg(target_env = "gnu")]
+pub fn limit_arena_count() {
+    const MAX_ARENA_COUNT: i32 = 16;
+    // SAFETY: the call stores one integer option.
+    unsafe { libc::mallopt(libc::M_ARENA_MAX, MAX_ARENA_COUNT) };
+}
+
 /// A thread that holds a pointer from mimalloc sees `true`, because the allocation happened before.
 fn is_mimalloc_selected() -> bool {
     IS_MIMALLOC_SELECTED.load(Ordering::Relaxed)

@@ -88,7 +88,7 @@ impl Command {
             Self::Snapshot(command) => run_single_threaded(snapshot::run(command, options)),
             Self::Attach(arguments) => attach::run(&arguments, options),
             Self::Detach(arguments) => run_single_threaded(volume::run_detach(arguments, options)),
-            Self::Host(arguments) => run_single_threaded(host::run(arguments, options)),
+            Self::Host(arguments) => host::run(arguments, options),
             Self::Reload(arguments) => run_single_threaded(reload::run(arguments, options)),
             Self::Status => run_single_threaded(cluster::run_status(options)),
             Self::Top(arguments) => run_single_threaded(top::run(arguments, options)),

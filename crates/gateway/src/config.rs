@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use snapdisk_block::MemoryPool;
 use snapdisk_format::export::EndpointId;
 use snapdisk_format::snapshot_hold::SnapshotHold;
 use snapdisk_format::{AttachmentId, VolumeId};
@@ -59,6 +60,8 @@ pub struct GatewayConfig {
     pub history: Option<Arc<dyn AttachmentHistory>>,
     /// Limits the writes that are not yet durable. A single larger request is still accepted.
     pub write_buffer_bytes: u32,
+    /// A limit on the writes and read replies of all gateways of this process.
+    pub memory_pool: Option<Arc<MemoryPool>>,
     /// The gateway fails when a request has been incomplete for this long, and no earlier one has
     /// made progress meanwhile.
     pub stall_timeout: Duration,
@@ -99,6 +102,7 @@ impl GatewayConfig {
             hold_registry: None,
             history: None,
             write_buffer_bytes: 192 << 20,
+            memory_pool: None,
             stall_timeout: Self::DEFAULT_STALL_TIMEOUT,
             attach_timeout: Duration::from_secs(30),
             heartbeat_timeout: Duration::from_millis(500),

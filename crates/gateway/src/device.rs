@@ -1,5 +1,6 @@
 //! The request queue as a block device.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -7,8 +8,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use snapdisk_block::{
-    BlockDevice, Completion, DeviceInfo, MAX_DATA_RANGES_QUERY_BYTES, Query, QueryKind, Write,
-    WriteBuffer, WriteSubmission,
+    BlockDevice, Completion, DeviceInfo, MAX_DATA_RANGES_QUERY_BYTES, MemoryAccount, Query,
+    QueryKind, Write, WriteBuffer, WriteSubmission,
 };
 use snapdisk_protocol::gateway::{Command, FrameWriter, Opened, Progress, QueryId};
 use snapdisk_runtime::{Runtime, Watch};
@@ -34,6 +35,7 @@ pub struct QueuedDevice<C> {
     stall_timeout: Duration,
     queue: Watch<RequestQueue<C>>,
     write_buffer: WriteBuffer,
+    read_account: Option<Arc<MemoryAccount>>,
     status: Watch<Status>,
     statistics: Mutex<GatewayStatistics>,
 }
@@ -58,12 +60,22 @@ impl<C: Completion> QueuedDevice<C> {
         // Unflushed writes hold less than the flush threshold, and flushed ones are freed without
         // further input. So a permit of at most this size always becomes available.
         let max_permit_bytes = config.write_buffer_bytes - flush_threshold_bytes;
+        let create_account = || config.memory_pool.as_ref().map(|pool| pool.create_account());
+        let mut queue = RequestQueue::new(flush_threshold_bytes as usize);
+        if config.memory_pool.is_some() {
+            queue.limit_uncharged_memory();
+        }
         Self {
             runtime,
             is_read_only,
             stall_timeout: config.stall_timeout,
-            queue: Watch::new(RequestQueue::new(flush_threshold_bytes as usize)),
-            write_buffer: WriteBuffer::new(config.write_buffer_bytes, max_permit_bytes),
+            queue: Watch::new(queue),
+            write_buffer: WriteBuffer::new(
+                config.write_buffer_bytes,
+                max_permit_bytes,
+                create_account(),
+            ),
+            read_account: create_account(),
             status: Watch::default(),
             statistics: Mutex::default(),
         }
@@ -88,8 +100,10 @@ impl<C: Completion> QueuedDevice<C> {
             let permit = permit.now_or_never().ok_or_else(|| {
                 GatewayError::InvalidState("its writes exceed the write buffer".to_owned())
             })?;
+            let account = self.write_buffer.account.as_ref();
+            let charge = account.map(|it| it.force_charge(permit.num_permits() as u64));
             writes.push((
-                Write { offset, kind, payload: Bytes::new(), is_fua: false, permit },
+                Write { offset, kind, payload: Bytes::new(), is_fua: false, permit, charge },
                 record,
             ));
         }
@@ -297,6 +311,14 @@ impl<C: Completion + Send> BlockDevice<C> for QueuedDevice<C> {
         &self.write_buffer
     }
 
+    fn get_read_account(&self) -> Option<&Arc<MemoryAccount>> {
+        self.read_account.as_ref()
+    }
+
+    fn request_write_back(&self) {
+        self.queue.update(RequestQueue::flush_unflushed_writes);
+    }
+
     fn get_last_write_number(&self) -> u64 {
         self.queue.lock().get_last_write_number()
     }
@@ -335,8 +357,6 @@ impl<C: Completion + Send> BlockDevice<C> for QueuedDevice<C> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use snapdisk_block::BlockResult;
     use snapdisk_sim_runtime::Simulation;
 

@@ -34,6 +34,12 @@ const MAX_OVERTAKING_BYTES: usize = 1 << 20;
 /// The share of the link that a shorter request counts as.
 const MIN_REQUEST_BYTES: usize = 4096;
 
+/// With a memory pool, the limits of the payloads that are also in the ring, and of an empty ring.
+const MAX_POOLED_DUPLICATED_BYTES: usize = 256 << 10;
+const MAX_POOLED_EMPTY_RING_BYTES: u64 = 4 << 20;
+/// With a memory pool, a flush follows each such fraction of the device's allowance.
+const FLUSHES_PER_ALLOWANCE: u64 = 4;
+
 /// Counts the intervals in which the process ran, so that a suspended host causes no timeout.
 pub(crate) type Tick = u64;
 
@@ -96,6 +102,9 @@ pub(crate) struct RequestQueue<C> {
     flush_threshold_bytes: usize,
     /// The payloads that are both in `writes` and in the ring.
     duplicated_bytes: usize,
+    max_duplicated_bytes: usize,
+    /// A larger ring returns its memory as soon as it is empty.
+    max_empty_ring_bytes: u64,
     cursor: LinkCursor,
     tick: Tick,
     /// The earliest arrival of the requests that have made progress in this tick.
@@ -124,6 +133,8 @@ impl<C: Completion> RequestQueue<C> {
             unflushed_bytes: 0,
             flush_threshold_bytes,
             duplicated_bytes: 0,
+            max_duplicated_bytes: flush_threshold_bytes,
+            max_empty_ring_bytes: u64::MAX,
             cursor: LinkCursor::default(),
             tick: 0,
             progress_arrival: None,
@@ -132,6 +143,12 @@ impl<C: Completion> RequestQueue<C> {
             closed_at: None,
             ring: None,
         }
+    }
+
+    /// Bounds the memory that the charges of the writes do not cover.
+    pub fn limit_uncharged_memory(&mut self) {
+        self.max_duplicated_bytes = MAX_POOLED_DUPLICATED_BYTES;
+        self.max_empty_ring_bytes = MAX_POOLED_EMPTY_RING_BYTES;
     }
 
     /// Makes an unused queue continue after `durable` and `writes`, which `ring` holds.
@@ -175,6 +192,9 @@ impl<C: Completion> RequestQueue<C> {
             return completion.complete(Err(BlockError::Io));
         }
         self.unflushed_bytes += write.permit.num_permits();
+        let is_allowance_used = write.charge.as_ref().is_some_and(|charge| {
+            self.unflushed_bytes as u64 >= charge.allowance_bytes / FLUSHES_PER_ALLOWANCE
+        });
         let is_fua = write.is_fua;
         let (write_completion, flush_completion) =
             if is_fua { (None, Some(completion)) } else { (Some(completion), None) };
@@ -184,7 +204,7 @@ impl<C: Completion> RequestQueue<C> {
         self.chain.append_write(WriteDigest::new(write.offset, write.kind, &write.payload));
         let record = self.ring.as_mut().and_then(|ring| ring.append_write(number, &write));
         if record.is_some() {
-            if self.duplicated_bytes >= self.flush_threshold_bytes {
+            if self.duplicated_bytes >= self.max_duplicated_bytes {
                 write.payload = Bytes::new();
             }
             self.duplicated_bytes += write.payload.len();
@@ -198,6 +218,15 @@ impl<C: Completion> RequestQueue<C> {
         let is_unrecorded = self.ring.is_some() && record.is_none();
         if is_fua || is_unrecorded || self.unflushed_bytes >= self.flush_threshold_bytes {
             self.flush_all_writes(flush_completion);
+        } else if is_allowance_used {
+            self.flush_all_writes(None);
+        }
+    }
+
+    /// Has no effect if a pending flush covers all writes.
+    pub fn flush_unflushed_writes(&mut self) {
+        if self.unflushed_bytes > 0 {
+            self.flush_all_writes(None);
         }
     }
 
@@ -372,6 +401,9 @@ impl<C: Completion> RequestQueue<C> {
                 let first_retained =
                     self.writes.range(durable_count..).find_map(|write| write.record);
                 ring.free_writes(durable, self.chain.get_hash(durable), first_retained);
+                if first_retained.is_none() {
+                    ring.shrink_empty_ring(self.max_empty_ring_bytes);
+                }
             }
             self.writes.drain(..durable_count).for_each(|write| complete_request(write.completion));
             self.completed = self.completed.max(durable);

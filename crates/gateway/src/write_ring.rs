@@ -301,6 +301,15 @@ impl WriteRing {
         }
     }
 
+    /// Returns the memory of a ring without records to the system, if it exceeds `max_bytes`.
+    pub fn shrink_empty_ring(&mut self, max_bytes: u64) {
+        if self.memory.get_allocated_bytes() > max_bytes {
+            // The first call only forgets the peak.
+            self.release_memory();
+            self.release_memory();
+        }
+    }
+
     pub fn read_payload(&self, record: Record) -> Option<Bytes> {
         self.memory
             .read_range(record.position + RECORD_HEADER_BYTES as u64, record.payload_bytes as usize)

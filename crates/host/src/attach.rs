@@ -25,9 +25,10 @@ mod temporary_files;
 use snapdisk_attach::kernel::DeviceError;
 use snapdisk_attach::{GatewayError, NbdGateway, ResumeState};
 
-pub use self::credential_check::check_credentials;
+pub use self::credential_check::{check_agent_credentials, check_credentials};
 use self::frontend::{DeviceFrontend, Failure, Frontend, SocketFrontend};
 pub use self::options::AttachOptions;
+pub(crate) use self::saved_state::PROBE_TIMEOUT;
 use self::saved_state::SavedState;
 use crate::error::{HostError, Result};
 use crate::reload::ReloadRequest;
@@ -60,7 +61,7 @@ enum State<F: Frontend> {
     Preparing(F),
     Serving(F),
     /// Passes the clients to the installed program.
-    Reloading(F, ReloadRequest),
+    Reloading(F, Option<ReloadRequest>),
     /// Saves the writes and ends the attachment, because of the error if there is one.
     Detaching(F, Result<()>),
     Ended(Result<()>),
@@ -99,6 +100,7 @@ impl Attachment<'_> {
                     }
                 }
                 State::Attaching(endpoint) => {
+                    self.supervisor.check_new_attachment()?;
                     State::Connecting(endpoint, self.attach_gateway().await?)
                 }
                 State::Connecting(endpoint, gateway) => {
@@ -156,6 +158,7 @@ impl Attachment<'_> {
                 ..frontend.describe_endpoint()
             });
         }
+        self.supervisor.report_serving(frontend.get_gateway());
         State::Serving(frontend)
     }
 
@@ -175,7 +178,7 @@ impl Attachment<'_> {
     async fn reload_program<F: Frontend>(
         &mut self,
         mut frontend: F,
-        request: ReloadRequest,
+        request: Option<ReloadRequest>,
     ) -> State<F> {
         let gateway = frontend.get_gateway().clone();
         tokio::select! {
@@ -185,7 +188,9 @@ impl Attachment<'_> {
             () = self.supervisor.wait_for_stop_request() => stop_frontend(frontend).await,
             result = frontend.transfer_clients(self) => match result {
                 Ok(reload_error) => {
-                    request.report_failure(&reload_error);
+                    if let Some(request) = request {
+                        request.report_failure(&reload_error);
+                    }
                     State::Serving(frontend)
                 }
                 Err(error) => State::Ended(Err(error)),

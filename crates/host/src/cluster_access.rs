@@ -14,7 +14,7 @@ use crate::error::Result;
 #[derive(Clone)]
 pub struct ClusterAccess {
     pub api: Vec<String>,
-    api_timeout: Duration,
+    pub api_timeout: Duration,
     pub credentials: Option<PathBuf>,
     tls_network: OnceLock<TlsNetwork>,
 }

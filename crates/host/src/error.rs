@@ -98,6 +98,18 @@ pub enum HostError {
     #[error("no gateway of {0} is running on this host")]
     NoRunningGateway(String),
 
+    // The agent.
+    #[error("another agent is running with --listen {}", .0.display())]
+    AgentRunning(PathBuf),
+    #[error("the attachment has ended while the agent was not running, or its saved state is lost")]
+    EndedBeforeResume,
+    #[error("the attachment has caused two panics of the agent, so it was not resumed")]
+    RepeatedPanic,
+    #[error(
+        "the sockets of these attachments have stalled requests, and would lose their connections: {0}"
+    )]
+    StalledSockets(String),
+
     // The inventory.
     #[error("this host has no attachment {0:?}; see `snapdisk host list`")]
     UnknownAttachment(String),

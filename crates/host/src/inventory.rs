@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::{fmt, fs, io};
 
 use serde::Serialize;
+use snapdisk_api::split_snapshot_name;
 use snapdisk_attach::kernel::{ConnectedDevice, DevicePath, Driver, list_connected_devices};
 use snapdisk_format::AttachmentId;
 use snapdisk_protocol::gateway::Export;
@@ -78,6 +79,7 @@ impl fmt::Display for Entry {
     }
 }
 
+#[derive(Clone)]
 pub struct Inventory {
     pub state: StateRoot,
     pub records: RecordDirectory,
@@ -153,6 +155,24 @@ impl Inventory {
             }
         }
         HostError::check_batch("free", failures).map(|()| entries)
+    }
+
+    /// Frees what the dead gateway of `target` has left, also a mounted device. `location` is its
+    /// device or socket, which distinguishes the gateways of a snapshot.
+    pub(crate) async fn free_attachment(
+        &self,
+        target: &str,
+        location: Option<&Path>,
+    ) -> Result<()> {
+        let is_volume = split_snapshot_name(target).1.is_none();
+        for entry in self.list_entries()? {
+            let entry_location = entry.get_location().map(Path::new);
+            let is_match = entry_location.map_or(is_volume, |it| Some(it) == location);
+            if entry.target == target && entry.state == EntryState::Dead && is_match {
+                self.free_entry(&entry, true).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Removes the unused state directories that belong to no entry, since they lack a valid record.

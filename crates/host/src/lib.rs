@@ -1,10 +1,11 @@
 //! The attachments of one host: their life cycle, saved state, records and inventory.
 //!
-//! [`attach::run_attachment`] runs one attachment, and a process may run several. Whatever is
+//! [`attach::run_attachment`] runs one attachment, and an [`agent::Agent`] runs several. Whatever is
 //! process-wide reaches it through a [`Supervisor`], which [`process`] implements with signals and `exec`.
 // Nothing in this crate runs in the simulator.
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
+pub mod agent;
 pub mod attach;
 mod attachment_history;
 mod cluster_access;

@@ -14,9 +14,13 @@ const MAX_ATTEMPT_COUNT: usize = 2000;
 /// Set from a timeout to the next success, so that each stopped process is awaited only once.
 static HAS_TIMED_OUT: AtomicBool = AtomicBool::new(false);
 
+/// Queues the threads of this process, which would otherwise all poll the file lock.
+static THREAD_LOCK: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+
 /// Runs `operation` under a lock on the parent of `directory`. If that lock is unavailable,
 /// `operation` still runs, and may find a dead gateway's directory in use.
 pub fn run_with_probe_lock<T>(directory: &Path, operation: impl FnOnce() -> T) -> T {
+    let _thread_lock = THREAD_LOCK.lock();
     let _lock = directory.parent().and_then(lock_directory);
     operation()
 }

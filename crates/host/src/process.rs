@@ -1,7 +1,8 @@
 //! Everything that affects the whole process: signals, memory locking, `exec` and child processes.
-//! No other module of this crate depends on it.
 
+mod agent;
 mod inheritance;
+mod panic_restart;
 mod signals;
 
 use std::os::fd::BorrowedFd;
@@ -13,6 +14,7 @@ use snapdisk_attach::kernel::{
     CommandFactory, DeviceError, DeviceIdentity, DeviceOperation, protect_from_memory_reclaim,
 };
 
+pub use self::agent::run_agent;
 pub use self::inheritance::is_dry_run;
 use self::signals::PendingSignals;
 use crate::attach::{AttachOptions, run_attachment};

@@ -3,13 +3,16 @@
 //! A connection carries one command byte, and then the reply: `ok`, and an error message if the
 //! command has failed. A successful reload closes it with `exec`.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::time::Duration;
 
+use rustix::net::SocketAddrUnix;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{UnixListener, UnixStream};
+use tokio::net::{UnixListener, UnixSocket, UnixStream};
 use tokio::time::{sleep, timeout};
 
 use crate::error::{HostError, IoContext, Result};
@@ -22,26 +25,74 @@ const RELOAD_TIMEOUT: Duration = Duration::from_secs(60);
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 
-/// Reloads the running gateways of `target`, or all that can resume. Returns their targets.
-pub async fn reload_gateways(state: &StateRoot, target: Option<&str>) -> Result<Vec<String>> {
-    let (mut targets, mut failures) = (Vec::new(), Vec::new());
+/// Which processes [`reload_gateways`] reloads.
+#[derive(Clone, Copy)]
+pub enum ReloadSelection<'a> {
+    /// All agents, and all other gateways that can resume.
+    All,
+    Agents,
+    /// The gateways of a volume or snapshot. An agent reloads its other attachments with them.
+    Target(&'a str),
+}
+
+/// Returns the targets of the gateways that it has reloaded.
+pub async fn reload_gateways(
+    state: &StateRoot,
+    selection: ReloadSelection<'_>,
+) -> Result<Vec<String>> {
+    let mut agents = BTreeMap::new();
+    let mut processes = Vec::new();
+    for path in state.list_agent_directories()? {
+        if StateDirectory::is_in_use(&path).unwrap_or(false) {
+            agents.extend(find_process_id(&path).map(|pid| (pid, (path, Vec::new()))));
+        }
+    }
     for path in state.list_directories()? {
         let Ok(record) = StateDirectory::read_record(&path) else { continue };
-        let is_selected = target.map_or(record.gateway.is_some(), |it| it == record.target);
-        if !is_selected || !StateDirectory::is_in_use(&path).unwrap_or(false) {
-            continue;
+        let is_selected = match selection {
+            ReloadSelection::All => record.gateway.is_some(),
+            ReloadSelection::Agents => false,
+            ReloadSelection::Target(target) => target == record.target,
+        };
+        let pid = if agents.is_empty() { None } else { find_process_id(&path) };
+        if let Some((_, targets)) = pid.and_then(|pid| agents.get_mut(&pid)) {
+            targets.push(record.target);
+        } else if is_selected && StateDirectory::is_in_use(&path).unwrap_or(false) {
+            processes.push((record.target.clone(), path, vec![record.target]));
         }
+    }
+    for (pid, (path, targets)) in agents {
+        if !matches!(selection, ReloadSelection::Target(name) if !targets.iter().any(|it| it == name))
+        {
+            processes.push((format!("the agent with pid {pid}"), path, targets));
+        }
+    }
+    let (mut reloaded_targets, mut failures) = (Vec::new(), Vec::new());
+    for (name, path, targets) in processes {
         let result = timeout(RELOAD_TIMEOUT, reload_gateway(&path)).await;
         match result.unwrap_or(Err(HostError::ReloadTimeout(RELOAD_TIMEOUT))) {
-            Ok(()) => targets.push(record.target),
-            Err(error) => failures.push((record.target, error)),
+            Ok(()) => reloaded_targets.extend(targets),
+            Err(error) => failures.push((name, error)),
         }
     }
     HostError::check_batch("reload", failures)?;
-    if let Some(target) = target.filter(|_| targets.is_empty()) {
-        return Err(HostError::NoRunningGateway(target.to_owned()));
+    match selection {
+        ReloadSelection::Target(target) if reloaded_targets.is_empty() => {
+            Err(HostError::NoRunningGateway(target.to_owned()))
+        }
+        _ => Ok(reloaded_targets),
     }
-    Ok(targets)
+}
+
+/// Returns the process that listens on the control socket of the state directory `path`, unless it
+/// is in another PID namespace.
+pub(crate) fn find_process_id(path: &Path) -> Option<i32> {
+    let directory = File::open(path).ok()?;
+    let socket = UnixSocket::new_stream().ok()?;
+    // The socket is nonblocking, so a full backlog causes no wait.
+    rustix::net::connect(&socket, &SocketAddrUnix::new(get_control_path(&directory)).ok()?).ok()?;
+    let stream = std::os::unix::net::UnixStream::from(socket.as_fd().try_clone_to_owned().ok()?);
+    UnixStream::from_std(stream).ok()?.peer_cred().ok()?.pid().filter(|&pid| pid != 0)
 }
 
 async fn reload_gateway(path: &Path) -> Result<()> {

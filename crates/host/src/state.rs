@@ -10,9 +10,11 @@ use serde::{Deserialize, Serialize};
 use snapdisk_attach::ResumeState;
 use snapdisk_attach::kernel::{DeviceIdentity, MappedFile, PendingDevice};
 use snapdisk_format::AttachmentId;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::{HostError, IoContext, Result};
 use crate::probe_lock::run_with_probe_lock;
+use crate::socket_file::resolve_socket_path;
 
 /// Covers `record.json`, `writes` and what a reload passes on.
 pub const STATE_VERSION: u32 = 2;
@@ -29,6 +31,23 @@ pub struct StateRoot {
 impl StateRoot {
     /// Returns the directory of each attachment.
     pub fn list_directories(&self) -> Result<Vec<PathBuf>> {
+        self.list_matches(|name| name.starts_with("attachment-"))
+    }
+
+    /// Like [`Self::list_directories`], but omits those whose names belong to other targets. The
+    /// names of the previous release contain no target, and so no `.`.
+    pub fn list_candidates(&self, target: &str) -> Result<Vec<PathBuf>> {
+        let prefix = format_directory_prefix(target);
+        self.list_matches(|name| {
+            name.starts_with(&prefix) || (name.starts_with("attachment-") && !name.contains('.'))
+        })
+    }
+
+    pub fn list_agent_directories(&self) -> Result<Vec<PathBuf>> {
+        self.list_matches(|name| name.starts_with("agent-"))
+    }
+
+    fn list_matches(&self, is_match: impl Fn(&str) -> bool) -> Result<Vec<PathBuf>> {
         let root = self.get_root()?;
         let entries = match fs::read_dir(&root) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
@@ -36,19 +55,32 @@ impl StateRoot {
                 result.with_context(|| format!("cannot list --state-dir {}", root.display()))?
             }
         };
-        let is_attachment =
-            |entry: &fs::DirEntry| entry.file_name().to_string_lossy().starts_with("attachment-");
-        Ok(entries.flatten().filter(is_attachment).map(|entry| entry.path()).collect())
+        let entries = entries.flatten().filter(|it| is_match(&it.file_name().to_string_lossy()));
+        Ok(entries.map(|entry| entry.path()).collect())
     }
 
-    pub fn create_directory(&self) -> Result<StateDirectory> {
+    fn create_root(&self) -> Result<PathBuf> {
         let root = self.get_root()?;
-        let describe = || format!("cannot use --state-dir {}", root.display());
-        DirBuilder::new().recursive(true).mode(0o700).create(&root).with_context(describe)?;
-        let mut builder = tempfile::Builder::new();
-        builder.prefix("attachment-").permissions(fs::Permissions::from_mode(0o700));
+        let result = DirBuilder::new().recursive(true).mode(0o700).create(&root);
+        result.with_context(|| format!("cannot use --state-dir {}", root.display()))?;
         // Another user may have created the root since the first check.
-        let path = builder.tempdir_in(self.get_root()?).with_context(describe)?.keep();
+        self.get_root()
+    }
+
+    /// Returns the directory of the agent that serves `listen_path`, which may exist already.
+    pub fn create_agent_directory(&self, listen_path: &Path) -> Result<PathBuf> {
+        let hash = xxh3_64(resolve_socket_path(listen_path).as_os_str().as_encoded_bytes());
+        let path = self.create_root()?.join(format!("agent-{hash:016x}"));
+        let result = DirBuilder::new().recursive(true).mode(0o700).create(&path);
+        result.with_context(|| format!("cannot create {}", path.display())).map(|()| path)
+    }
+
+    pub fn create_directory(&self, target: &str) -> Result<StateDirectory> {
+        let (root, prefix) = (self.create_root()?, format_directory_prefix(target));
+        let describe = || format!("cannot use --state-dir {}", root.display());
+        let mut builder = tempfile::Builder::new();
+        builder.prefix(&prefix).permissions(fs::Permissions::from_mode(0o700));
+        let path = builder.tempdir_in(&root).with_context(describe)?.keep();
         let lock = File::open(&path).with_context(describe)?;
         lock.lock().with_context(describe)?;
         Ok(StateDirectory { path, lock })
@@ -66,6 +98,11 @@ impl StateRoot {
         }
         Ok(root)
     }
+}
+
+/// Lets a search skip the records of other targets, of which a host can have thousands.
+fn format_directory_prefix(target: &str) -> String {
+    format!("attachment-{:08x}.", xxh3_64(target.as_bytes()) as u32)
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

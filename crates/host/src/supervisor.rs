@@ -1,12 +1,13 @@
 //! What an attachment needs from the process that runs it.
 
+use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::path::PathBuf;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
-use snapdisk_attach::Negotiation;
 use snapdisk_attach::kernel::{CommandFactory, DeviceError};
+use snapdisk_attach::{NbdGateway, Negotiation};
 
 use crate::error::{HostError, Result};
 
@@ -20,8 +21,22 @@ pub trait Supervisor: Sync {
     /// Adds a stop request.
     fn request_stop(&self) -> Result<()>;
 
+    /// Fails if the attachment may only be resumed. Called if no saved state can be.
+    fn check_new_attachment(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Called once clients may use the attachment, but not again after a reload.
     fn report_ready(&self, report: ReadyReport);
+
+    /// Called after [`Self::report_ready`], and also after a reload.
+    fn report_serving(&self, _gateway: &NbdGateway) {}
+
+    /// Returns while the process reloads for a reason other than this attachment's control socket.
+    /// The attachment then stops its clients, and calls [`Self::replace_program`]. Cancel-safe.
+    async fn wait_for_transfer_request(&self) {
+        std::future::pending().await
+    }
 
     /// Fails if this process could deadlock under memory pressure while it serves a kernel device.
     fn check_memory_protection(&self) -> Result<(), DeviceError>;
@@ -67,7 +82,7 @@ impl dyn Supervisor + '_ {
     }
 }
 
-#[derive(Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ReadyReport {
     pub device: Option<String>,
     pub uri: Option<String>,
@@ -88,4 +103,20 @@ pub struct Inheritance<Descriptor = OwnedFd> {
     pub default_name_client_count: Option<u64>,
     /// Keeps other processes from taking the attachment's directory.
     pub reload_lock: Option<Descriptor>,
+}
+
+impl<Descriptor> Inheritance<Descriptor> {
+    pub(crate) fn map_descriptors<T>(
+        &self,
+        convert: impl Fn(&Descriptor) -> io::Result<T>,
+    ) -> io::Result<Inheritance<T>> {
+        let clients = self.clients.iter().map(|(socket, it)| Ok((convert(socket)?, it.clone())));
+        Ok(Inheritance {
+            directory_name: self.directory_name.clone(),
+            socket: convert(&self.socket)?,
+            clients: clients.collect::<io::Result<_>>()?,
+            default_name_client_count: self.default_name_client_count,
+            reload_lock: self.reload_lock.as_ref().map(&convert).transpose()?,
+        })
+    }
 }

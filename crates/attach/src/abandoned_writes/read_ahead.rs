@@ -20,6 +20,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 const CHUNK_BYTES: usize = 64 << 10;
 /// For all connections of a device.
 const MAX_MEMORY_BYTES: usize = 128 << 20;
+/// The same for a device that shares a memory limit.
+const MAX_POOLED_MEMORY_BYTES: usize = 1 << 20;
 /// For one connection. The kernel's client has at most 128 requests of 32 MiB in flight.
 const MAX_BUFFERED_BYTES: u64 = 4 << 30;
 
@@ -36,6 +38,11 @@ pub(super) struct ChunkStorage {
 impl ChunkStorage {
     pub fn new(create_file: Option<SpillFileFactory>) -> Self {
         Self { memory: Arc::new(Semaphore::new(MAX_MEMORY_BYTES / CHUNK_BYTES)), create_file }
+    }
+
+    /// Makes an unused storage spill early, since a memory pool does not count its chunks.
+    pub fn limit_uncharged_memory(&self) {
+        self.memory.forget_permits((MAX_MEMORY_BYTES - MAX_POOLED_MEMORY_BYTES) / CHUNK_BYTES);
     }
 
     /// `spill_file` is the file to append to, with its length.

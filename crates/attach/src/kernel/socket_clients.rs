@@ -125,6 +125,14 @@ impl SocketClients {
         Ok(connections.collect())
     }
 
+    /// Unlike a drop, it also ends the connections whose tasks are running on another thread.
+    pub fn close_connections(&mut self) {
+        for client in self.clients.drain(..) {
+            // It fails only if the client has closed the connection.
+            client.socket.shutdown(std::net::Shutdown::Both).ok();
+        }
+    }
+
     /// Waits until a task ends, and closes its connection unless that has only stopped.
     async fn wait_for_task(&mut self) {
         poll_fn(|context| {

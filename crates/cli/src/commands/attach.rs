@@ -4,14 +4,14 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use futures::TryFutureExt;
-use snapdisk_attach::GatewayConfig;
 use snapdisk_attach::kernel::{DevicePath, SectorSize};
 use snapdisk_host::attach::{AttachOptions, check_credentials};
+use snapdisk_host::inventory::Inventory;
 use snapdisk_host::process::{is_dry_run, run_only_attachment};
-use snapdisk_host::{HostIdentity, ReadyReport, STATE_VERSION};
+use snapdisk_host::{ReadyReport, STATE_VERSION};
 
-use super::host::{RecordOptions, StateOptions};
-use crate::arguments::{VolumeOrSnapshot, parse_address, parse_sector_size, parse_size};
+use super::host::{GatewayOptions, RecordOptions, StateOptions};
+use crate::arguments::{VolumeOrSnapshot, parse_sector_size};
 use crate::client::ClientOptions;
 use crate::output::print_line;
 use crate::process::{
@@ -54,29 +54,8 @@ pub struct Arguments {
     /// End the volume's current attachment, whose unflushed writes may be lost, unless it can be resumed
     #[arg(long)]
     force: bool,
-    /// An identifier from outside this host's image, such as its instance id, with which it replaces its own attachment after a reboot
-    #[arg(long, env = "SNAPDISK_HOST_ID", value_name = "ID")]
-    host_id: Option<String>,
-    /// NBD addresses of any of the cluster's servers [default: ask the API]
-    #[arg(long, value_name = "HOST:PORT[,...]", value_delimiter = ',', value_parser = parse_address)]
-    server: Vec<String>,
-    /// Fail all I/O and exit when a request has waited this long for a server or the store
-    #[arg(
-        long,
-        value_name = "DURATION",
-        default_value_t = GatewayConfig::DEFAULT_STALL_TIMEOUT.into()
-    )]
-    stall_timeout: humantime::Duration,
-    /// The most memory for writes that are not yet durable
-    #[arg(long, value_name = "SIZE", default_value = "192MiB", value_parser = parse_buffer_size)]
-    write_buffer: u32,
-    /// Poll instead of sleeping while requests arrive at shorter intervals than this, and a CPU is free
-    #[arg(
-        long,
-        value_name = "DURATION",
-        default_value_t = GatewayConfig::DEFAULT_BUSY_POLL_DURATION.into()
-    )]
-    busy_poll: humantime::Duration,
+    #[command(flatten)]
+    gateway: GatewayOptions,
     /// Do not wait for a proxy's close before a write replaces another connection's data; unsafe
     /// unless all clients connect to the socket directly
     #[arg(long, requires = "socket")]
@@ -94,24 +73,24 @@ pub struct Arguments {
 
 impl Arguments {
     fn to_attach_options(&self, options: &ClientOptions) -> AttachOptions {
+        let inventory = Inventory {
+            state: self.state.to_state_root(),
+            records: self.records.to_record_directory(),
+        };
         AttachOptions {
-            target: self.target.clone(),
             device: self.device,
             sector_size: self.sector_size.or(self.default_sector_size),
             is_ephemeral: self.ephemeral,
             overlay_directory: self.overlay_dir.clone(),
             socket: self.socket.clone(),
             is_forced: self.force,
-            host: HostIdentity::read_current(self.host_id.as_deref()),
-            servers: self.server.clone(),
-            stall_timeout: self.stall_timeout.into(),
-            write_buffer_bytes: self.write_buffer,
-            busy_poll_duration: self.busy_poll.into(),
             skip_overwrite_waits: self.skip_overwrite_waits,
             is_resumable: !self.no_resume,
-            records: self.records.to_record_directory(),
-            state: self.state.to_state_root(),
-            cluster: options.get_cluster_access().clone(),
+            ..self.gateway.to_attach_options(
+                self.target.clone(),
+                options.get_cluster_access(),
+                inventory,
+            )
         }
     }
 }
@@ -137,8 +116,4 @@ fn print_report(options: &ClientOptions, report: &ReadyReport) {
     if let Err(error) = options.print(report, |_| text.clone()) {
         tracing::warn!("serving {text}, but {error:#}");
     }
-}
-
-fn parse_buffer_size(text: &str) -> Result<u32, String> {
-    parse_size(text)?.try_into().map_err(|_| format!("{text:?} is not below the limit of 4GiB"))
 }

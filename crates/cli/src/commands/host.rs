@@ -1,7 +1,10 @@
-//! `snapdisk host`: the gateways and devices of this host. It never calls the cluster.
+//! `snapdisk host`: the gateways and devices of this host.
 
+mod api;
 mod directories;
+mod gateway_options;
 mod metrics;
+mod serve;
 
 use anyhow::Result;
 use snapdisk_attach::kernel::run_device_operation;
@@ -9,10 +12,12 @@ use snapdisk_host::inventory::{Entry, Inventory};
 use snapdisk_host::process::create_device_command;
 
 pub use self::directories::{RecordOptions, StateOptions};
+pub use self::gateway_options::GatewayOptions;
 use crate::client::ClientOptions;
 use crate::output::{format_size, format_table};
+use crate::process::run_single_threaded;
 
-/// List, free and monitor this host's attachments, without calling the cluster
+/// Serve, list, free and monitor this host's attachments
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(subcommand)]
@@ -25,6 +30,20 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    /// Serve any number of devices and sockets in one process, behind an HTTP API on a Unix socket
+    ///
+    /// After a crash or SIGTERM, the same command resumes all attachments. SIGINT or Ctrl-C
+    /// detaches them.
+    #[command(after_help = "Examples:
+  snapdisk host serve --listen /run/snapdisk-host.sock
+  curl --unix-socket /run/snapdisk-host.sock -X PUT -d '{}' http://localhost/v1/attachments/work")]
+    Serve(serve::Arguments),
+    #[command(flatten)]
+    Inventory(InventoryCommand),
+}
+
+#[derive(clap::Subcommand)]
+enum InventoryCommand {
     /// List this host's attachments and their devices or sockets
     List,
     /// Free the device, socket and state of a dead gateway, without touching its volume
@@ -57,13 +76,28 @@ struct FreeArguments {
     force: bool,
 }
 
-pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
+pub fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
     let Arguments { command, state, records } = arguments;
     let inventory =
         Inventory { state: state.to_state_root(), records: records.to_record_directory() };
     match command {
-        Command::List => options.print(&inventory.list_entries()?, |it| format_entries(it)),
-        Command::Free(arguments) => {
+        Command::Serve(arguments) => serve::run(arguments, inventory, options),
+        Command::Inventory(command) => {
+            run_single_threaded(run_inventory_command(command, inventory, options))
+        }
+    }
+}
+
+async fn run_inventory_command(
+    command: InventoryCommand,
+    inventory: Inventory,
+    options: &ClientOptions,
+) -> Result<()> {
+    match command {
+        InventoryCommand::List => {
+            options.print(&inventory.list_entries()?, |it| format_entries(it))
+        }
+        InventoryCommand::Free(arguments) => {
             let freed =
                 inventory.free_entries(arguments.subject.as_deref(), arguments.force).await?;
             options.print(&freed, |freed| {
@@ -71,8 +105,8 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
                 if lines.is_empty() { "Nothing to free.".to_owned() } else { lines.join("\n") }
             })
         }
-        Command::Metrics(arguments) => metrics::run(arguments, inventory).await,
-        Command::RunDeviceOperation { request_json } => {
+        InventoryCommand::Metrics(arguments) => metrics::run(arguments, inventory).await,
+        InventoryCommand::RunDeviceOperation { request_json } => {
             let (identity, operation) = serde_json::from_str(&request_json)?;
             Ok(run_device_operation(&identity, operation, create_device_command).await?)
         }

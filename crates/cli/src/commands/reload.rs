@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use snapdisk_host::STATE_VERSION;
-use snapdisk_host::reload::reload_gateways;
+use snapdisk_host::reload::{ReloadSelection, reload_gateways};
 
 use super::host::StateOptions;
 use crate::client::ClientOptions;
@@ -14,6 +14,9 @@ pub struct Arguments {
     /// Only the gateways of this volume or snapshot [default: all]
     #[arg(value_name = "NAME[@SNAPSHOT]")]
     target: Option<String>,
+    /// Only the agents of `snapdisk host serve`
+    #[arg(long, conflicts_with = "target")]
+    agents: bool,
     #[command(flatten)]
     state: StateOptions,
     /// Only print the version of the state that this executable can resume
@@ -25,7 +28,11 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
     if arguments.print_state_version {
         return print_line(&STATE_VERSION.to_string());
     }
-    let targets =
-        reload_gateways(&arguments.state.to_state_root(), arguments.target.as_deref()).await?;
+    let selection = match &arguments.target {
+        Some(target) => ReloadSelection::Target(target),
+        None if arguments.agents => ReloadSelection::Agents,
+        None => ReloadSelection::All,
+    };
+    let targets = reload_gateways(&arguments.state.to_state_root(), selection).await?;
     options.print(&targets, |targets| format!("Gateways reloaded: {}.", targets.len()))
 }

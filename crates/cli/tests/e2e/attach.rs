@@ -1,5 +1,6 @@
 //! `snapdisk attach`, with a socket and with the kernel's NBD client.
 
+mod agent;
 mod deleted_snapshots;
 mod device;
 mod device_operations;
@@ -19,7 +20,6 @@ mod replica_loss;
 mod replicated;
 mod resume;
 mod sector_size;
-mod shared_process;
 mod snapshot_holds;
 mod socket;
 

@@ -46,7 +46,14 @@ impl Fixture {
     fn push_write(&mut self, byte_count: u32, is_fua: bool) -> Outcome {
         let permit = self.buffer.clone().try_acquire_many_owned(byte_count).unwrap();
         let offset = self.queue.get_last_write_number() + 1;
-        let write = Write { offset, kind: WriteKind::Data, payload: Bytes::new(), is_fua, permit };
+        let write = Write {
+            offset,
+            kind: WriteKind::Data,
+            payload: Bytes::new(),
+            is_fua,
+            permit,
+            charge: None,
+        };
         let outcome = Outcome::default();
         self.queue.push_write(write, outcome.clone());
         outcome

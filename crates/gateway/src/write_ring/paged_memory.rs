@@ -137,6 +137,10 @@ impl PagedMemory {
         self.mapped_pages = 0..0;
     }
 
+    pub fn get_allocated_bytes(&self) -> u64 {
+        self.get_frame_offset(self.allocated_frame_count)
+    }
+
     /// Deallocates the frames that have not been in use since the previous call.
     pub fn release_memory(&mut self) -> io::Result<()> {
         let frame_count = self.peak_frame_count;

@@ -103,7 +103,7 @@ fn create_content(offset: u64, payload_bytes: usize) -> Content {
 fn append_content(ring: &mut WriteRing, number: u64, content: &Content) -> Option<Record> {
     let (offset, kind, payload) = content.clone();
     let permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
-    ring.append_write(number, &Write { offset, kind, payload, is_fua: false, permit })
+    ring.append_write(number, &Write { offset, kind, payload, is_fua: false, permit, charge: None })
 }
 
 /// Returns the durable number and the later writes.

@@ -47,7 +47,7 @@ impl DirectoryIdentity {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct RecordCopy {
     export_name: String,
     directory: DirectoryIdentity,
@@ -92,7 +92,9 @@ impl ExportRecord {
             export_name: recorded.as_ref().unwrap_or(&export_name).clone(),
             directory,
         };
-        if let Err(error) = write_durably(&copy_directory, &copy_path, &copy) {
+        if read_json_file(&copy_path).as_ref() != Some(&copy)
+            && let Err(error) = write_durably(&copy_directory, &copy_path, &copy)
+        {
             tracing::warn!(%error, "cannot write {}, so the socket's directory must be kept", copy_path.display());
         }
         match recorded {

@@ -28,15 +28,11 @@ pub fn create_config(options: &AttachOptions, mut servers: Vec<String>) -> Gatew
             options.records.get_path().join("holds"),
             options.host.clone(),
         ))),
-        dead_attachments: options.records.find_dead_attachments(
-            &target,
-            &options.host,
-            options.is_forced,
-        ),
         history: Some(Arc::new(options.records.get_history())),
         skip_overwrite_waits: options.skip_overwrite_waits,
         busy_poll_duration: options.busy_poll_duration,
         write_buffer_bytes: options.write_buffer_bytes,
+        memory_pool: options.memory_pool.clone(),
         stall_timeout: options.stall_timeout,
         ..GatewayConfig::new(&target, servers, format!("{host} (pid {})", std::process::id()))
     }

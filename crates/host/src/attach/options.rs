@@ -1,8 +1,10 @@
 //! The settings of one attachment.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
+use snapdisk_attach::MemoryPool;
 use snapdisk_attach::kernel::{DevicePath, SectorSize};
 
 use crate::cluster_access::ClusterAccess;
@@ -30,6 +32,8 @@ pub struct AttachOptions {
     pub servers: Vec<String>,
     pub stall_timeout: Duration,
     pub write_buffer_bytes: u32,
+    /// The memory limit of all attachments of this process.
+    pub memory_pool: Option<Arc<MemoryPool>>,
     pub busy_poll_duration: Duration,
     pub skip_overwrite_waits: bool,
     pub cluster: ClusterAccess,

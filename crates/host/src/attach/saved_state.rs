@@ -83,7 +83,7 @@ impl SavedState {
         };
         let (directory, saved) = match found {
             Some(found) => found,
-            None => (options.state.create_directory()?, record.clone()),
+            None => (options.state.create_directory(&record.target)?, record.clone()),
         };
         inheritance.iter_mut().for_each(|inheritance| inheritance.reload_lock = None);
         Ok(Self {
@@ -114,12 +114,12 @@ impl SavedState {
     }
 
     /// Returns a request once the installed program can resume. Meanwhile it saves the addresses of
-    /// the servers that the gateway learns.
+    /// the servers that the gateway learns. It returns `None` for a request of `supervisor`.
     pub async fn wait_for_reload(
         &mut self,
         gateway: &NbdGateway,
         supervisor: &dyn Supervisor,
-    ) -> ReloadRequest {
+    ) -> Option<ReloadRequest> {
         loop {
             let Self { directory, record, control, .. } = self;
             let save_addresses = async {
@@ -131,9 +131,15 @@ impl SavedState {
             let request = tokio::select! {
                 request = control.accept_reload() => request,
                 never = save_addresses => never,
+                () = supervisor.wait_for_transfer_request() => {
+                    update_addresses(directory, record, gateway);
+                    // Without the lock, only `snapdisk host free` during the reload can end the attachment.
+                    self.reload_lock = directory.lock_for_reload().ok();
+                    return None;
+                }
             };
             match self.prepare_reload(gateway, supervisor).await {
-                Ok(()) => return request,
+                Ok(()) => return Some(request),
                 Err(error) => request.report_failure(&error),
             }
         }

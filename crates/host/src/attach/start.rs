@@ -149,6 +149,8 @@ impl Attachment<'_> {
             .await;
         let mut config = create_config(options, servers.map_err(HostError::classify_start_error)?);
         let interrupted_starts = lock_interrupted_starts(options, &self.saved.record)?;
+        config.dead_attachments =
+            options.records.find_dead_attachments(&config.target, &options.host, options.is_forced);
         config
             .dead_attachments
             .extend(interrupted_starts.iter().map(|(attachment, _)| *attachment));

@@ -62,8 +62,12 @@ pub async fn find_dead_attachment(
             && !skipped_paths.contains(&path);
         is_selected.then_some((is_other_endpoint, path))
     };
-    let mut candidates: Vec<_> =
-        options.state.list_directories()?.into_iter().filter_map(select_path).collect();
+    let mut candidates: Vec<_> = options
+        .state
+        .list_candidates(&expected.target)?
+        .into_iter()
+        .filter_map(select_path)
+        .collect();
     candidates.sort_by_key(|(is_other_endpoint, _)| *is_other_endpoint);
     if options.device.is_none() && !options.is_ephemeral {
         check_unique_device(candidates.iter().map(|(_, path)| path.as_path()))?;
@@ -134,7 +138,12 @@ pub fn lock_interrupted_starts(
         let is_match = (&saved.target, &saved.boot_id) == (&expected.target, &expected.boot_id);
         Some((saved.starting_attachment.filter(|_| is_match)?, directory))
     };
-    Ok(options.state.list_directories()?.into_iter().filter_map(lock_start).collect())
+    Ok(options
+        .state
+        .list_candidates(&expected.target)?
+        .into_iter()
+        .filter_map(lock_start)
+        .collect())
 }
 
 /// Returns `None` if the gateway of `path` is alive, or has removed its state.

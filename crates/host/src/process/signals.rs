@@ -6,6 +6,7 @@
 use std::io;
 use std::os::fd::{FromRawFd, OwnedFd};
 
+use rustix::process::Signal;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
@@ -22,10 +23,13 @@ impl PendingSignals {
     }
 
     /// Cancel-safe.
-    pub async fn wait_for_signal(&self) {
+    pub async fn wait_for_signal(&self) -> Signal {
         let mut buffer = [0; size_of::<libc::signalfd_siginfo>()];
         let read = |descriptor: &OwnedFd| Ok(rustix::io::read(descriptor, &mut buffer)?);
         self.0.async_io(Interest::READABLE, read).await.expect("the buffer holds one signal");
+        // The first field is the signal's number.
+        let is_interrupt = buffer.starts_with(&libc::SIGINT.to_ne_bytes());
+        if is_interrupt { Signal::INT } else { Signal::TERM }
     }
 }
 

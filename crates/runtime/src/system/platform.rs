@@ -60,7 +60,8 @@ impl Platform for SystemPlatform {
     }
 
     fn spawn(&self, future: BoxFuture<'static, ()>) {
-        tokio::spawn(future);
+        // In a process with several attachments, the span attributes a task's events and panics.
+        tokio::spawn(tracing::Instrument::in_current_span(future));
     }
 
     fn spawn_background(&self, future: BoxFuture<'static, ()>) {
@@ -72,7 +73,7 @@ impl Platform for SystemPlatform {
     }
 
     fn spawn_auxiliary(&self, future: BoxFuture<'static, ()>) {
-        AUXILIARY_POOL.spawn(future);
+        AUXILIARY_POOL.spawn(tracing::Instrument::in_current_span(future));
     }
 
     fn spawn_renewal(&self, future: BoxFuture<'static, ()>) {

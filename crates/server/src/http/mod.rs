@@ -16,6 +16,7 @@ mod snapshots;
 mod temporary;
 mod volumes;
 
+pub use self::error::{HttpError, HttpResult, convert_rejection};
 use std::io;
 use std::sync::Arc;
 

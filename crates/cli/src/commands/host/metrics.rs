@@ -18,7 +18,7 @@ use snapdisk_host::inventory::{Entry, EntryState, Inventory};
 use crate::output::print_line;
 use crate::process::{bind_socket, ignore_incidental_signals, notify_ready};
 
-const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+pub const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const LISTEN_BACKLOG: u32 = 128;
 
 #[derive(clap::Args)]
@@ -33,7 +33,7 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments, inventory: Inventory) -> Result<()> {
     let Some(address) = arguments.listen else {
-        return print_line(format_metrics(&inventory)?.trim_end());
+        return print_line(format_metrics(&inventory, Registry::default())?.trim_end());
     };
     let describe = || format!("cannot use --listen {address:?}");
     let socket = bind_socket(&address).await.with_context(describe)?;
@@ -45,7 +45,7 @@ pub async fn run(arguments: Arguments, inventory: Inventory) -> Result<()> {
     let listener = socket.listen(LISTEN_BACKLOG).with_context(describe)?;
     let inventory = Arc::new(inventory);
     let get_metrics = move || async move {
-        match format_metrics(&inventory) {
+        match format_metrics(&inventory, Registry::default()) {
             Ok(body) => Ok(([(CONTENT_TYPE, OPENMETRICS_TYPE)], body)),
             Err(error) => Err((StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}"))),
         }
@@ -55,14 +55,16 @@ pub async fn run(arguments: Arguments, inventory: Inventory) -> Result<()> {
     Ok(axum::serve(listener, axum::Router::new().route("/metrics", get(get_metrics))).await?)
 }
 
-fn format_metrics(inventory: &Inventory) -> Result<String> {
+/// Returns the metrics of `registry`, and those of the gateways.
+pub fn format_metrics(inventory: &Inventory, mut registry: Registry) -> Result<String> {
     let mut entries = inventory.list_entries()?;
     entries.retain(|entry| entry.get_location().is_some());
     // The state of an earlier gateway can have the labels of the current one.
     entries.sort_by_cached_key(|entry| (entry.to_string(), entry.status.is_none()));
     entries.dedup_by_key(|entry| entry.to_string());
-    let mut registry = Registry::with_prefix("snapdisk_gateway");
-    registry.register_collector(Box::new(EntryCollector(entries)));
+    registry
+        .sub_registry_with_prefix("snapdisk_gateway")
+        .register_collector(Box::new(EntryCollector(entries)));
     let mut body = String::new();
     text::encode(&mut body, &registry)?;
     Ok(body)

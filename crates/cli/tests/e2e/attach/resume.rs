@@ -20,14 +20,14 @@ fn get_round_count() -> usize {
     std::env::var("RESUME_ROUND_COUNT").map_or(6, |count| count.parse().unwrap())
 }
 
-const WAIT_FOR_PROGRESS: &str = "target=$(($(wc -l <sums) + 2))
+pub const WAIT_FOR_PROGRESS: &str = "target=$(($(wc -l <sums) + 2))
     until (($(wc -l <sums) >= target)); do [[ ! -e failed ]] || { cat load.log; exit 1; }; sleep 0.05; done
     sleep 0.0$RANDOM";
 
 /// Sets `delay` to a random part of the duration of the last reload, in seconds.
 const DRAW_DELAY: &str = "delay=$(($(<reload-microseconds) * RANDOM / 32768 + 1))e-6";
 
-async fn start_load(guest: &Guest, device: &str, filesystem: &Filesystem) {
+pub async fn start_load(guest: &Guest, device: &str, filesystem: &Filesystem) {
     let format_command = filesystem.format_command;
     guest
         .run_script(&format!(
@@ -46,7 +46,7 @@ async fn start_load(guest: &Guest, device: &str, filesystem: &Filesystem) {
         .await;
 }
 
-async fn stop_and_check_load(guest: &Guest, device: &str, filesystem: &Filesystem) {
+pub async fn stop_and_check_load(guest: &Guest, device: &str, filesystem: &Filesystem) {
     let check_command = filesystem.check_command;
     guest
         .run_script(&format!(

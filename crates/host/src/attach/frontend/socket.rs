@@ -129,7 +129,7 @@ impl Frontend for SocketFrontend {
 
     /// Closes the connections, so that clients resend their requests instead of receiving EIO.
     async fn drain_clients(&mut self) -> Result<(), Failure> {
-        self.clients = SocketClients::new(&self.gateway, Vec::new());
+        self.clients.close_connections();
         Ok(())
     }
 }

@@ -1,0 +1,141 @@
+//! Kills, panics, signals and reloads of an agent with sockets.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use futures::future::join_all;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use snapdisk_nbd::Client;
+
+use super::{Agent, connect_to_report};
+use crate::attach::socket::{attach_volume, expect_chunk, write_chunk};
+use crate::attach::{VOLUME_BYTES, start_cluster};
+use crate::harness::{Cluster, wait_until};
+
+async fn attach_volumes(cluster: &Cluster, agent: &Agent, count: usize) -> Vec<(String, Client)> {
+    let attach = async |index| {
+        let name = format!("v{index}");
+        cluster.create_volume(&name, VOLUME_BYTES).await;
+        let client = agent.attach_and_connect(&name).await;
+        (name, client)
+    };
+    join_all((0..count).map(attach)).await
+}
+
+#[tokio::test]
+async fn restart_resumes_all_attachments_with_their_unflushed_writes() {
+    let mut cluster = start_cluster(2, "").await;
+    let mut agent = Agent::start(&cluster, &[]).await;
+    let mut clients = attach_volumes(&cluster, &agent, 12).await;
+    for round in 1..=4 {
+        let mut uris = Vec::new();
+        for (name, client) in &clients {
+            write_chunk(client, round.into(), round).await;
+            uris.push(agent.wait_for_state(name, "running").await["uri"].clone());
+        }
+        match round % 2 {
+            0 => assert!(agent.process.terminate().await.success()),
+            _ => agent.process.kill(),
+        }
+        // The servers lose all unflushed writes.
+        cluster.servers.iter_mut().for_each(|server| server.process.kill());
+        join_all(cluster.servers.iter_mut().map(|server| server.restart())).await;
+        agent.restart().await;
+        for ((name, client), uri) in clients.iter_mut().zip(uris) {
+            let info = agent.wait_for_state(name, "running").await;
+            assert_eq!(info["uri"], uri);
+            *client = connect_to_report(&info).await;
+            join_all((1..=round).map(|value| expect_chunk(client, value.into(), value))).await;
+        }
+    }
+    write_chunk(&clients[0].1, 0, 9).await;
+    agent.process.send_signal(Signal::INT);
+    assert!(agent.process.wait_for_exit().await.success());
+    assert_eq!(cluster.run_cli_json("host list").await, json!([]));
+    expect_chunk(&attach_volume(&cluster, "v0 --socket s").await.connect_client().await, 0, 9)
+        .await;
+    agent.restart().await;
+    assert_eq!(agent.get_gauge("attachments").await, 0);
+}
+
+#[tokio::test]
+async fn restart_does_not_replace_an_attachment_that_has_ended() {
+    let cluster = start_cluster(1, "").await;
+    let mut agent = Agent::start(&cluster, &[]).await;
+    let _client = agent.attach_and_connect("work").await;
+    agent.process.kill();
+    cluster.run_cli("detach work --force").await.expect_success();
+    for _ in 0..2 {
+        agent.restart().await;
+        agent.wait_for_state("work", "failed").await;
+    }
+    write_chunk(&agent.attach_and_connect("work").await, 0, 1).await;
+}
+
+#[tokio::test]
+async fn reloads_keep_the_connections_of_all_sockets() {
+    const RELOAD_COMMANDS: [&str; 3] = ["reload", "reload v1", "reload --agents"];
+    let cluster = start_cluster(1, "").await;
+    let agent = Agent::start(&cluster, &[]).await;
+    cluster.run_cli("reload").await.expect_success();
+    let clients = attach_volumes(&cluster, &agent, 6).await;
+    cluster.run_cli("snapshot create work@s").await.expect_success();
+    let reader = agent.attach_and_connect("work@s").await;
+    let is_done = &AtomicBool::new(false);
+    let loads = clients.iter().map(async |(_, client)| {
+        for value in (1..=255).cycle().take_while(|_| !is_done.load(Ordering::Relaxed)) {
+            join_all((0..4).map(|chunk| write_chunk(client, chunk, value))).await;
+            join_all((0..4).map(|chunk| expect_chunk(client, chunk, value))).await;
+        }
+    });
+    let reloads = async {
+        for command in RELOAD_COMMANDS.repeat(2) {
+            let targets = cluster.run_cli_json(command).await;
+            assert_eq!(targets.as_array().unwrap().len(), 7, "{command}: {targets}");
+        }
+        is_done.store(true, Ordering::Relaxed);
+    };
+    tokio::join!(join_all(loads), reloads);
+    expect_chunk(&reader, 0, 0).await;
+    assert_eq!(agent.process.read_stderr().matches("listening on").count(), 8);
+}
+
+/// Gives the first page of the ring of `name` a frame that does not exist, which breaks an invariant.
+fn damage_page_table(agent: &Agent, name: &str) {
+    const PAGE_TABLE_OFFSET: u64 = 64;
+    let entries = fs::read_dir(agent.directory.join("state")).unwrap();
+    let path = entries.map(|entry| entry.unwrap().path()).find(|path| {
+        let record = fs::read(path.join("record.json")).unwrap_or_default();
+        serde_json::from_slice::<Value>(&record).is_ok_and(|it| it["target"] == name)
+    });
+    let file = File::options().write(true).open(path.unwrap().join("writes")).unwrap();
+    file.write_all_at(&[0xff; 4], PAGE_TABLE_OFFSET).unwrap();
+}
+
+#[tokio::test]
+async fn panic_of_one_attachment_restarts_the_agent_and_a_second_one_suspends_it() {
+    let cluster = start_cluster(1, "").await;
+    let mut agent = Agent::start(&cluster, &[]).await;
+    cluster.create_volume("faulty", VOLUME_BYTES).await;
+    let mut client = agent.attach_and_connect("work").await;
+    for (round, expected_text) in [(1, "has ended"), (2, "two panics")] {
+        write_chunk(&client, round.into(), round).await;
+        let faulty_client = agent.attach_and_connect("faulty").await;
+        write_chunk(&faulty_client, 0, 1).await;
+        damage_page_table(&agent, "faulty");
+        faulty_client.write(0, vec![0; 4096].into()).await.unwrap_err();
+        wait_until("the agent has restarted", async || {
+            agent.process.read_stderr().matches("listening on").count() > round.into()
+        })
+        .await;
+        assert!(agent.process.is_running());
+        client = connect_to_report(&agent.wait_for_state("work", "running").await).await;
+        expect_chunk(&client, round.into(), round).await;
+        let info = agent.wait_for_state("faulty", "failed").await;
+        assert!(info["error"]["message"].as_str().unwrap().contains(expected_text), "{info}");
+        cluster.run_cli("detach faulty --force").await.expect_success();
+    }
+    assert!(agent.process.read_stderr().contains("a mapped page has a frame"));
+}

@@ -1,0 +1,334 @@
+//! Runs any number of attachments in one process, and resumes them after its restart.
+//!
+//! Each call locks the table of attachments only briefly, and then waits for one attachment. So a
+//! stalled volume delays no call about another.
+
+mod error_codes;
+mod executors;
+mod registry;
+mod request;
+mod slot;
+mod transfer;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use snapdisk_api::{ApiError, ErrorCode};
+use tokio::time::timeout;
+
+use self::error_codes::convert_error;
+use self::executors::Executors;
+use self::registry::{Registration, Registry};
+pub use self::request::AttachmentRequest;
+pub(crate) use self::slot::DeviceSupport;
+pub use self::slot::{AttachmentInfo, AttachmentState};
+use self::slot::{Phase, Slot};
+use crate::attach::{AttachOptions, run_attachment};
+use crate::error::{HostError, IoContext, Result};
+use crate::inventory::Inventory;
+use crate::state::StateDirectory;
+use crate::supervisor::{Inheritance, ReadyReport};
+use crate::target::VolumeOrSnapshot;
+
+/// A forced detach discards the writes that it has not saved within this time.
+const FORCED_DETACH_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct AgentConfig {
+    /// Returns the options of an attachment, before its request changes them.
+    pub create_options: Box<dyn Fn(VolumeOrSnapshot) -> AttachOptions + Send + Sync>,
+    pub inventory: Inventory,
+    /// A call that waits this long for its attachment fails, while the attachment continues.
+    pub call_timeout: Duration,
+}
+
+pub struct Agent {
+    config: AgentConfig,
+    registry: Arc<Registry>,
+    executors: Executors,
+    device_support: DeviceSupport,
+    slots: Mutex<BTreeMap<String, Arc<Slot>>>,
+    is_stopping: AtomicBool,
+}
+
+impl Agent {
+    pub(crate) async fn open(
+        config: AgentConfig,
+        listen_path: &Path,
+        device_support: DeviceSupport,
+    ) -> Result<Arc<Self>> {
+        Ok(Arc::new(Self {
+            registry: Arc::new(Registry::open(&config.inventory.state, listen_path).await?),
+            config,
+            executors: Executors::start().with_context(|| "cannot start a thread".into())?,
+            device_support,
+            slots: Mutex::default(),
+            is_stopping: AtomicBool::new(false),
+        }))
+    }
+
+    pub(crate) fn get_directory(&self) -> &StateDirectory {
+        &self.registry.directory
+    }
+
+    /// Continues the attachments of the previous process, except those in `suspended_names`.
+    pub(crate) fn resume_attachments(
+        self: &Arc<Self>,
+        mut inheritances: BTreeMap<String, Inheritance>,
+        suspended_names: &BTreeSet<String>,
+    ) -> Result<()> {
+        for registration in self.registry.load_registrations()? {
+            let name = registration.name.clone();
+            let inheritance = inheritances.remove(&name);
+            let phase = match registration.report {
+                Some(_) => Phase::Resuming { has_inheritance: inheritance.is_some() },
+                None => Phase::Attaching,
+            };
+            let options = match suspended_names.contains(&name) {
+                true => Err(convert_error(&HostError::RepeatedPanic)),
+                false => self.create_options(&name, &registration.request),
+            };
+            let slot = self.create_slot(registration, phase);
+            self.slots.lock().insert(name, slot.clone());
+            if let Err(error) = options.and_then(|it| self.start_thread(&slot, it, inheritance)) {
+                self.end_attachment(&slot, Err(error));
+            }
+        }
+        Ok(())
+    }
+
+    /// Attaches `name`, unless it is attached already. A cancellation does not stop the attach.
+    pub async fn put_attachment(
+        self: &Arc<Self>,
+        name: &str,
+        request: AttachmentRequest,
+    ) -> Result<ReadyReport, ApiError> {
+        let put = async {
+            loop {
+                let slot = self.find_or_start_slot(name, &request)?;
+                if !slot.status.lock().registration.is_detaching {
+                    return slot.wait_until_ready().await;
+                }
+                slot.wait_until_ended().await.ok();
+            }
+        };
+        timeout(self.config.call_timeout, put).await.map_err(|_| self.create_timeout_error(name))?
+    }
+
+    pub fn get_attachment(&self, name: &str) -> Result<AttachmentInfo, ApiError> {
+        let slot = self.find_slot(name)?.ok_or_else(|| {
+            ApiError::new(ErrorCode::NotFound, format!("this agent has no attachment {name}"))
+        })?;
+        Ok(slot.describe_attachment())
+    }
+
+    pub fn list_attachments(&self) -> Vec<AttachmentInfo> {
+        self.list_slots().iter().map(|slot| slot.describe_attachment()).collect()
+    }
+
+    /// Succeeds once the writes of `name` are durable and it is detached, or if it is not attached.
+    /// With `is_forced`, it also removes a failed or stalled attachment, and its retained writes.
+    pub async fn delete_attachment(
+        self: &Arc<Self>,
+        name: &str,
+        is_forced: bool,
+    ) -> Result<(), ApiError> {
+        let Some(slot) = self.find_slot(name)? else { return Ok(()) };
+        slot.start_detach();
+        if is_forced && timeout(FORCED_DETACH_TIMEOUT, slot.wait_until_ended()).await.is_err() {
+            slot.status.update(|status| status.is_abandoned = true);
+        }
+        let result = timeout(self.config.call_timeout, slot.wait_until_ended()).await;
+        match result.map_err(|_| self.create_timeout_error(name))? {
+            // An attachment that has failed before it was ready has left the table, and had no writes.
+            Err(_) if !self.has_slot(&slot) => Ok(()),
+            Err(_) if is_forced => self.discard_attachment(slot).await,
+            Err(cause) => Err(ApiError::new(
+                ErrorCode::FailedPrecondition,
+                format!(
+                    "{name} has failed, so its unflushed writes may not be saved ({cause}): repeat \
+                     its PUT to resume it, or pass force=true to discard it"
+                ),
+            )),
+            Ok(()) => Ok(()),
+        }
+    }
+
+    /// Refuses new attachments, and returns once all have ended.
+    pub(crate) async fn detach_all(&self) -> Result<()> {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        let detach = async |slot: Arc<Slot>| {
+            slot.start_detach();
+            let error = slot.wait_until_ended().await.err().filter(|_| self.has_slot(&slot))?;
+            Some((slot.status.lock().registration.name.clone(), error.into()))
+        };
+        let failures = join_all(self.list_slots().into_iter().map(detach)).await;
+        HostError::check_batch("detach", failures.into_iter().flatten().collect())
+    }
+
+    /// Refuses new attachments, and returns once the writes that precede the call are durable.
+    pub(crate) async fn flush_all(&self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        let flush = async |slot: Arc<Slot>| {
+            let phase = slot.status.lock().phase.clone();
+            if let Phase::Running(gateway) = phase {
+                gateway.flush_writes().await.ok();
+            }
+        };
+        join_all(self.list_slots().into_iter().map(flush)).await;
+    }
+
+    /// Returns the attachment whose thread or task calls it, without a wait that could deadlock.
+    pub(crate) fn find_current_attachment(&self) -> Option<String> {
+        let span_id = tracing::Span::current().id()?;
+        let slots = self.slots.try_lock_for(Duration::from_millis(100))?;
+        let (name, _) = slots.iter().find(|(_, slot)| slot.span.id().as_ref() == Some(&span_id))?;
+        Some(name.clone())
+    }
+
+    fn list_slots(&self) -> Vec<Arc<Slot>> {
+        self.slots.lock().values().cloned().collect()
+    }
+
+    fn find_slot(&self, name: &str) -> Result<Option<Arc<Slot>>, ApiError> {
+        name.parse::<VolumeOrSnapshot>()?;
+        Ok(self.slots.lock().get(name).cloned())
+    }
+
+    fn has_slot(&self, slot: &Arc<Slot>) -> bool {
+        let name = slot.status.lock().registration.name.clone();
+        self.slots.lock().get(&name).is_some_and(|it| Arc::ptr_eq(it, slot))
+    }
+
+    fn create_options(
+        &self,
+        name: &str,
+        request: &AttachmentRequest,
+    ) -> Result<AttachOptions, ApiError> {
+        request.to_attach_options((self.config.create_options)(name.parse()?))
+    }
+
+    fn create_slot(&self, registration: Registration, phase: Phase) -> Arc<Slot> {
+        Arc::new(Slot::new(registration, phase, self.registry.clone(), self.device_support))
+    }
+
+    /// Returns an attachment that has not ended: the equivalent of `request`, or one that detaches.
+    fn find_or_start_slot(
+        self: &Arc<Self>,
+        name: &str,
+        request: &AttachmentRequest,
+    ) -> Result<Arc<Slot>, ApiError> {
+        let options = self.create_options(name, request)?;
+        let mut slots = self.slots.lock();
+        let mut report = None;
+        if let Some(slot) = slots.get(name) {
+            let status = slot.status.lock();
+            let existing = &status.registration;
+            if matches!(status.phase, Phase::Ended(_)) {
+                report.clone_from(&existing.report);
+            } else if existing.is_detaching || existing.request.is_equivalent(request) {
+                return Ok(slot.clone());
+            } else {
+                let body = serde_json::json!(existing.request);
+                let message = format!("{name} is attached with another request: {body}");
+                return Err(ApiError::new(ErrorCode::AlreadyExists, message));
+            }
+        }
+        if self.is_stopping.load(Ordering::Relaxed) {
+            return Err(ApiError::new(ErrorCode::Unavailable, "the agent is stopping"));
+        }
+        // The socket of a failed or resuming attachment is not bound, but its clients may reconnect.
+        if let Some(socket) = &request.socket
+            && let Some((owner, _)) = slots.iter().find(|(other, slot)| {
+                *other != name && slot.status.lock().registration.request.socket == request.socket
+            })
+        {
+            let message = format!("socket {} belongs to attachment {owner}", socket.display());
+            return Err(ApiError::new(ErrorCode::InUse, message));
+        }
+        let (name, request) = (name.to_owned(), request.clone());
+        let registration = Registration { name, request, report, is_detaching: false };
+        self.registry.save_registration(&registration).map_err(|error| convert_error(&error))?;
+        let slot = self.create_slot(registration.clone(), Phase::Attaching);
+        slots.insert(registration.name, slot.clone());
+        drop(slots);
+        let result = self.start_thread(&slot, options, None);
+        result.inspect_err(|error| self.end_attachment(&slot, Err(error.clone()))).map(|()| slot)
+    }
+
+    fn start_thread(
+        self: &Arc<Self>,
+        slot: &Arc<Slot>,
+        options: AttachOptions,
+        inheritance: Option<Inheritance>,
+    ) -> Result<(), ApiError> {
+        let (agent, slot, executor) =
+            (self.clone(), slot.clone(), self.executors.select_executor());
+        let run = move || {
+            let _span = slot.span.enter();
+            let result = match executor.block_on(run_attachment(&options, &*slot, inheritance)) {
+                // The previous process has sent the detach.
+                Err(HostError::EndedBeforeResume)
+                    if slot.status.lock().registration.is_detaching =>
+                {
+                    Ok(())
+                }
+                result => result.map_err(|error| convert_error(&error)),
+            };
+            agent.end_attachment(&slot, result);
+        };
+        let result = std::thread::Builder::new().name("attachment".to_owned()).spawn(run);
+        result.map(drop).map_err(|error| {
+            ApiError::new(ErrorCode::LimitExceeded, format!("cannot start a thread: {error}"))
+        })
+    }
+
+    /// A failed attachment stays in the table if clients may have used it.
+    fn end_attachment(&self, slot: &Slot, result: Result<(), ApiError>) {
+        match &result {
+            Ok(()) => tracing::info!(parent: &slot.span, "detached"),
+            Err(error) => tracing::error!(parent: &slot.span, "{error}"),
+        }
+        let mut slots = self.slots.lock();
+        slot.status.update(|status| {
+            let Registration { name, report, .. } = &status.registration;
+            if result.is_ok() || report.is_none() {
+                self.registry.remove_registration(name);
+                slots.remove(name);
+            }
+            status.phase = Phase::Ended(result);
+        });
+    }
+
+    /// Frees the device, socket and retained writes of the failed attachment `slot`.
+    async fn discard_attachment(self: &Arc<Self>, slot: Arc<Slot>) -> Result<(), ApiError> {
+        let (agent, runtime) = (self.clone(), tokio::runtime::Handle::current());
+        let discard = move || {
+            let Registration { name, request, report, .. } =
+                slot.status.lock().registration.clone();
+            let location = request.socket.or(report.and_then(|it| it.device).map(Into::into));
+            runtime.block_on(agent.config.inventory.free_attachment(&name, location.as_deref()))?;
+            let mut slots = agent.slots.lock();
+            if slots.get(&name).is_some_and(|it| Arc::ptr_eq(it, &slot)) {
+                agent.registry.remove_registration(&name);
+                slots.remove(&name);
+            }
+            Ok(())
+        };
+        let result = tokio::task::spawn_blocking(discard).await;
+        result.expect("a panic ends the program").map_err(|error| convert_error(&error))
+    }
+
+    fn create_timeout_error(&self, name: &str) -> ApiError {
+        let timeout = self.config.call_timeout;
+        let message = format!(
+            "the operation on {name} has not completed within {timeout:?}, and continues: repeat \
+             the request"
+        );
+        ApiError::new(ErrorCode::Unavailable, message)
+    }
+}

@@ -1,0 +1,95 @@
+//! The list of an agent's attachments, from which its next process resumes them.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::request::AttachmentRequest;
+use crate::error::{HostError, IoContext, Result};
+use crate::identity::read_boot_id;
+use crate::json_file::{read_json_file, replace_json_file};
+use crate::state::{StateDirectory, StateRoot};
+use crate::supervisor::ReadyReport;
+
+/// A killed process holds its lock until it has exited.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Registration {
+    pub name: String,
+    pub request: AttachmentRequest,
+    /// `Some` once clients may have used the attachment. A restart then only resumes it.
+    pub report: Option<ReadyReport>,
+    pub is_detaching: bool,
+}
+
+/// A locked directory in `--state-dir`, with one file for each [`Registration`].
+pub struct Registry {
+    pub directory: StateDirectory,
+    /// Files with another extension are from an earlier boot, whose attachments cannot be resumed.
+    extension: String,
+}
+
+impl Registry {
+    /// Each `listen_path` has its own registry.
+    pub async fn open(state: &StateRoot, listen_path: &Path) -> Result<Self> {
+        let path = state.create_agent_directory(listen_path)?;
+        let lock = async {
+            loop {
+                match StateDirectory::try_lock(&path).transpose() {
+                    Some(result) => return result,
+                    None => tokio::time::sleep(LOCK_RETRY_DELAY).await,
+                }
+            }
+        };
+        let result = tokio::time::timeout(LOCK_TIMEOUT, lock).await;
+        let directory = result.map_err(|_| HostError::AgentRunning(listen_path.to_owned()))??;
+        let boot_id = read_boot_id().with_context(|| "cannot read the kernel's boot_id".into())?;
+        Ok(Self { directory, extension: boot_id.trim().to_owned() })
+    }
+
+    /// Also removes the files of earlier boots. Call it before any [`Self::save_registration`].
+    pub fn load_registrations(&self) -> Result<Vec<Registration>> {
+        let directory = self.directory.get_path();
+        let describe = || format!("cannot list {}", directory.display());
+        let mut registrations = Vec::new();
+        for entry in fs::read_dir(directory).with_context(describe)? {
+            let path = entry.with_context(describe)?.path();
+            match path.extension() {
+                None => {}
+                Some(extension) if *extension != *self.extension => drop(fs::remove_file(path)),
+                Some(_) => match read_json_file(&path) {
+                    Some(registration) => registrations.push(registration),
+                    None => tracing::error!(
+                        "cannot read {}: repeat the PUT of its attachment to resume it",
+                        path.display()
+                    ),
+                },
+            }
+        }
+        Ok(registrations)
+    }
+
+    pub fn save_registration(&self, registration: &Registration) -> Result<()> {
+        let path = self.get_file_path(&registration.name);
+        let result = replace_json_file(&path, registration).map(drop);
+        result.with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn remove_registration(&self, name: &str) {
+        let path = self.get_file_path(name);
+        if let Err(error) = fs::remove_file(&path) {
+            tracing::warn!(%error, "cannot remove {}", path.display());
+        }
+    }
+
+    /// A hash, since `NAME@SNAPSHOT` can exceed the length of a file name.
+    fn get_file_path(&self, name: &str) -> PathBuf {
+        let file_name = format!("{:032x}.{}", xxh3_128(name.as_bytes()), self.extension);
+        self.directory.get_path().join(file_name)
+    }
+}

@@ -1,0 +1,250 @@
+//! One attachment of an agent: its status, and the [`Supervisor`] of its state machine.
+
+use std::os::fd::BorrowedFd;
+use std::sync::{Arc, mpsc};
+
+use async_trait::async_trait;
+use serde::Serialize;
+use snapdisk_api::{ApiError, ErrorCode};
+use snapdisk_attach::kernel::{CommandFactory, DeviceError};
+use snapdisk_attach::{GatewayStatistics, NbdGateway};
+use snapdisk_runtime::Watch;
+
+use super::registry::{Registration, Registry};
+use super::request::AttachmentRequest;
+use crate::error::{HostError, IoContext, Result};
+use crate::supervisor::{Inheritance, ReadyReport, Supervisor};
+
+/// What the process provides for kernel devices.
+#[derive(Clone, Copy)]
+pub(crate) struct DeviceSupport {
+    /// Why the process cannot protect them from memory reclaim.
+    pub missing_capability: Option<&'static str>,
+    pub create_command: CommandFactory,
+}
+
+#[derive(Clone)]
+pub(super) enum Phase {
+    Attaching,
+    /// Only a saved state may be continued. `has_inheritance` is true after a reload.
+    Resuming {
+        has_inheritance: bool,
+    },
+    Running(NbdGateway),
+    Ended(Result<(), ApiError>),
+}
+
+/// The slot's part in a reload of the agent.
+#[derive(Default)]
+pub(super) enum Transfer {
+    #[default]
+    None,
+    Requested,
+    /// The attachment has stopped reading requests. It continues when the sender is dropped.
+    Stopped(Inheritance, #[expect(dead_code)] mpsc::Sender<()>),
+}
+
+pub(super) struct SlotStatus {
+    pub registration: Registration,
+    pub phase: Phase,
+    pub transfer: Transfer,
+    pub is_stop_pending: bool,
+    /// Every wait for a stop request returns at once.
+    pub is_abandoned: bool,
+}
+
+pub(super) struct Slot {
+    pub status: Watch<SlotStatus>,
+    /// The parent of the attachment's log events, and of its tasks.
+    pub span: tracing::Span,
+    registry: Arc<Registry>,
+    device_support: DeviceSupport,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AttachmentState {
+    Attaching,
+    Resuming,
+    Running,
+    Detaching,
+    Failed,
+}
+
+/// The body of `GET /v1/attachments/NAME`.
+#[derive(Serialize)]
+pub struct AttachmentInfo {
+    pub name: String,
+    pub state: AttachmentState,
+    pub request: AttachmentRequest,
+    #[serde(flatten)]
+    pub report: Option<ReadyReport>,
+    pub statistics: Option<GatewayStatistics>,
+    pub error: Option<ApiError>,
+}
+
+impl Slot {
+    pub fn new(
+        registration: Registration,
+        phase: Phase,
+        registry: Arc<Registry>,
+        device_support: DeviceSupport,
+    ) -> Self {
+        Self {
+            span: tracing::error_span!(parent: None, "attachment", name = %registration.name),
+            status: Watch::new(SlotStatus {
+                is_stop_pending: registration.is_detaching,
+                registration,
+                phase,
+                transfer: Transfer::None,
+                is_abandoned: false,
+            }),
+            registry,
+            device_support,
+        }
+    }
+
+    pub fn describe_attachment(&self) -> AttachmentInfo {
+        let status = self.status.lock();
+        let Registration { name, request, mut report, is_detaching } = status.registration.clone();
+        let (mut statistics, mut error) = (None, None);
+        let mut state = match &status.phase {
+            Phase::Attaching => AttachmentState::Attaching,
+            Phase::Resuming { .. } => AttachmentState::Resuming,
+            Phase::Running(gateway) => {
+                statistics = Some(gateway.get_statistics());
+                if let Some(report) = &mut report {
+                    report.size_bytes = gateway.get_export_info().size_bytes;
+                }
+                AttachmentState::Running
+            }
+            Phase::Ended(Ok(())) => AttachmentState::Detaching,
+            Phase::Ended(Err(cause)) => {
+                error = Some(cause.clone());
+                AttachmentState::Failed
+            }
+        };
+        if is_detaching && error.is_none() {
+            state = AttachmentState::Detaching;
+        }
+        AttachmentInfo { name, state, request, report, statistics, error }
+    }
+
+    /// Has no effect on an attachment that is detaching or has ended.
+    pub fn start_detach(&self) {
+        self.status.update(|status| {
+            if !status.registration.is_detaching && !matches!(status.phase, Phase::Ended(_)) {
+                (status.registration.is_detaching, status.is_stop_pending) = (true, true);
+                self.save_registration(&status.registration);
+            }
+        });
+    }
+
+    pub async fn wait_until_ended(&self) -> Result<(), ApiError> {
+        let get_result = |status: &mut SlotStatus| match &status.phase {
+            Phase::Ended(result) => Some(result.clone()),
+            _ => None,
+        };
+        self.status.wait_for(get_result).await
+    }
+
+    pub async fn wait_until_ready(&self) -> Result<ReadyReport, ApiError> {
+        let get_result = |status: &mut SlotStatus| match &status.phase {
+            Phase::Running(_) => status.registration.report.clone().map(Ok),
+            Phase::Ended(Err(error)) => Some(Err(error.clone())),
+            Phase::Ended(Ok(())) => Some(Err(ApiError::new(
+                ErrorCode::FailedPrecondition,
+                format!("{} was detached before it was ready", status.registration.name),
+            ))),
+            Phase::Attaching | Phase::Resuming { .. } => None,
+        };
+        self.status.wait_for(get_result).await
+    }
+
+    /// After a failure the earlier registration remains, from which a restart also resumes.
+    fn save_registration(&self, registration: &Registration) {
+        if let Err(error) = self.registry.save_registration(registration) {
+            tracing::warn!(parent: &self.span, "{error}");
+        }
+    }
+}
+
+#[async_trait]
+impl Supervisor for Slot {
+    /// A resume completes before the detach, since only that saves the retained writes.
+    async fn wait_for_stop_request(&self) {
+        let take_request = |status: &mut SlotStatus| {
+            let is_resuming = matches!(status.phase, Phase::Resuming { .. });
+            let is_due = !is_resuming && std::mem::take(&mut status.is_stop_pending);
+            (is_due || status.is_abandoned).then_some(())
+        };
+        self.status.wait_for(take_request).await;
+    }
+
+    fn request_stop(&self) -> Result<()> {
+        self.status.update(|status| status.is_stop_pending = true);
+        Ok(())
+    }
+
+    fn check_new_attachment(&self) -> Result<()> {
+        match self.status.lock().phase {
+            Phase::Resuming { .. } => Err(HostError::EndedBeforeResume),
+            _ => Ok(()),
+        }
+    }
+
+    fn report_ready(&self, report: ReadyReport) {
+        let registration = &mut self.status.lock().registration;
+        // A later restart must not end the attachment of another host.
+        let was_forced = std::mem::take(&mut registration.request.force);
+        let previous = registration.report.replace(report);
+        if was_forced || previous != registration.report {
+            self.save_registration(registration);
+        }
+    }
+
+    fn report_serving(&self, gateway: &NbdGateway) {
+        self.status.update(|status| status.phase = Phase::Running(gateway.clone()));
+    }
+
+    fn check_memory_protection(&self) -> Result<(), DeviceError> {
+        self.device_support
+            .missing_capability
+            .map_or(Ok(()), |name| Err(DeviceError::MissingCapability(name)))
+    }
+
+    fn get_device_command_factory(&self) -> CommandFactory {
+        self.device_support.create_command
+    }
+
+    async fn wait_for_transfer_request(&self) {
+        self.status.wait_until(|status| matches!(status.transfer, Transfer::Requested)).await;
+    }
+
+    async fn check_installed_program(&self) -> Result<()> {
+        Err(HostError::ReloadRefused(
+            "its agent reloads all attachments at once: run `snapdisk reload` in the agent's PID \
+             namespace"
+                .into(),
+        ))
+    }
+
+    /// Blocks the attachment's own thread until the agent has executed the program or has given up.
+    fn replace_program(&self, inheritance: &Inheritance<BorrowedFd<'_>>) -> HostError {
+        let (sender, receiver) = mpsc::channel();
+        let duplicates = inheritance.map_descriptors(BorrowedFd::try_clone_to_owned);
+        match duplicates.with_context(|| "cannot duplicate the attachment's sockets".into()) {
+            Ok(duplicates) => self.status.update(|status| {
+                if matches!(status.transfer, Transfer::Requested) {
+                    status.transfer = Transfer::Stopped(duplicates, sender);
+                }
+            }),
+            Err(error) => {
+                self.status.update(|status| status.transfer = Transfer::None);
+                return error;
+            }
+        }
+        receiver.recv().ok();
+        HostError::ReloadRefused("the agent has cancelled the reload".into())
+    }
+}
