@@ -189,6 +189,11 @@ impl Client {
         self.send_query(Method::GET, "status", &()).await
     }
 
+    /// A server of format version 3 does not have this call.
+    pub async fn sample_addresses(&self) -> Result<Vec<String>> {
+        self.send_query(Method::GET, "addresses", &()).await
+    }
+
     pub async fn sample_usage(&self) -> Result<crate::UsageReport> {
         self.send_query(Method::GET, "usage", &()).await
     }

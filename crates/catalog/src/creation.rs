@@ -1,12 +1,14 @@
 //! Creation of empty volumes and of forks.
 //!
-//! 1. Create the index entry, so that a collector finds whatever a crash leaves behind.
-//! 2. Create the manifest in the state `Creating`. It has no root yet.
-//! 3. Bind the name and, for a fork, create the pin.
-//! 4. For a fork, check that the parent still lists the snapshot as live.
-//! 5. Swap the manifest to `Ready`, with its root and the request identifier.
+//! Each step is one round trip to the store:
 //!
-//! Anyone may swap a `Creating` manifest to a tombstone. That frees the name and makes step 5 fail,
+//! 1. Create the *draft*, a manifest in the state `Creating` without a root, and the index entry, by
+//!    which a collector finds whatever a crash leaves behind.
+//! 2. List the name's index entries if it has no record and, for a fork, create the pin.
+//! 3. Bind the name and, for a fork, check that the parent still lists the snapshot as live.
+//! 4. Swap the manifest to `Ready`, with its root and the request identifier.
+//!
+//! Anyone may swap a `Creating` manifest to a tombstone. That frees the name and makes step 4 fail,
 //! after which the creator starts again with a new identifier.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,16 +16,16 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{try_join, try_join_all};
+use futures::future::{OptionFuture, try_join, try_join_all};
 use parking_lot::Mutex;
 use snapdisk_format::catalog::{IndexEntry, NameRecord, Pin, get_name_key};
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{ForkOrigin, Manifest, Snapshot, SnapshotKind, VolumeState};
 use snapdisk_format::{ExportToken, SnapshotId, VolumeId};
-use snapdisk_model::{CatalogError, RequestContext, RequestId};
+use snapdisk_model::{CatalogError, RequestContext, RequestId, validate_name};
 use snapdisk_records::{
-    ObjectError, SwapOutcome, Versioned, read_manifest, read_snapshot_source, swap_manifest,
-    swap_record,
+    ObjectError, SwapOutcome, Versioned, begin_manifest_swap, create_unique_record, read_manifest,
+    read_snapshot_source, swap_manifest, swap_record,
 };
 use snapdisk_runtime::{Backoff, Runtime};
 use snapdisk_store::{ETag, Store};
@@ -37,6 +39,7 @@ use crate::request_ids::{
     check_not_archived, check_refused_ids, is_request_applied, record_request,
 };
 use crate::settings::NewVolume;
+use crate::source_cache::{ForkSource, SourceCache};
 use crate::volume_ids::draw_volume_id;
 use crate::{Edit, Precondition, Router, find_content_source, find_snapshot};
 
@@ -61,6 +64,7 @@ pub struct Creator {
     pub(crate) store: Store,
     pub(crate) config: CreationConfig,
     fork_sources: Mutex<BTreeMap<VolumeId, Weak<ForkSourceQueue>>>,
+    source_cache: SourceCache,
     recent_requests: Mutex<RecentRequests>,
     /// The requests in progress that have no idempotency key.
     pub(crate) keyless_requests: Mutex<BTreeSet<RequestId>>,
@@ -107,6 +111,7 @@ impl Creator {
             store,
             config,
             fork_sources: Mutex::default(),
+            source_cache: SourceCache::default(),
             recent_requests: Mutex::default(),
             keyless_requests: Mutex::default(),
         }
@@ -132,10 +137,12 @@ impl Creator {
             };
             check_refused_ids(&free_name.refused_request_ids, name, request_id)?;
             let Some(draft) = self.create_draft(name, &free_name, None).await? else { continue };
+            self.verify_free_name(&draft, &free_name).await?;
             let content = self.bind_name(&draft, &free_name).await?;
-            let mut content = content.then(|| Manifest { size_bytes, ..draft.value.clone() });
-            content.iter_mut().for_each(|manifest| volume.apply(manifest));
-            if let Some(manifest) = self.finish_creation(request_id, &draft, content).await? {
+            let content = content.then(|| Manifest { size_bytes, ..draft.value.clone() });
+            if let Some(manifest) =
+                self.finish_creation(request_id, volume, &draft, content).await?
+            {
                 return Ok(manifest);
             }
         }
@@ -152,6 +159,14 @@ impl Creator {
         volume: impl Into<NewVolume<'_>>,
     ) -> Result<Manifest, CatalogError> {
         let volume @ NewVolume { name, .. } = volume.into();
+        if let Some(snapshot_name) = snapshot_name
+            && let Some(source) = self.source_cache.find_source(source_name, snapshot_name)
+        {
+            match Box::pin(self.fork_cached_source(request_id, &source, volume)).await? {
+                Some(manifest) => return Ok(manifest),
+                None => self.source_cache.remove_source(source_name, snapshot_name),
+            }
+        }
         let mut source_id = None;
         loop {
             let read_source = async {
@@ -182,20 +197,121 @@ impl Creator {
                     None => self.share_fork_source(router, &source).await,
                 }
             };
-            let (snapshot, draft) = tokio::join!(biased; get_snapshot, self.create_draft(name, &free_name, Some(source.id)));
+            if let Some((owner, snapshot)) = volume.first_owner.zip(named) {
+                owner.start_prefetch(source.id, &snapshot.root);
+            }
+            let origin = (source.id, named.map(|it| it.root_id).unwrap_or_default());
+            let (snapshot, draft) = tokio::join!(biased; get_snapshot, self.create_draft(name, &free_name, Some(origin)));
             let Some(draft) = draft? else { continue };
-            let mut content = match &snapshot {
-                Ok(snapshot) => {
-                    self.pin_snapshot(&draft, &free_name, precondition, &source, snapshot).await?
+            let source = snapshot.map(|snapshot| ForkSource { volume: source.id, snapshot });
+            let content = match &source {
+                Ok(source) => {
+                    let parent = async {
+                        Ok(Some(match source.snapshot.kind {
+                            SnapshotKind::Hidden => {
+                                read_manifest(&self.store, source.volume).await?
+                            }
+                            _ => read_snapshot_source(&self.store, source.volume).await?,
+                        }))
+                    };
+                    self.pin_snapshot(&draft, &free_name, precondition, source, parent).await?
                 }
                 Err(_) => None,
             };
-            content.iter_mut().for_each(|manifest| volume.apply(manifest));
-            if let Some(manifest) = self.finish_creation(request_id, &draft, content).await? {
+            if let Some(manifest) =
+                self.finish_creation(request_id, volume, &draft, content).await?
+            {
+                if let Some(source) = source.ok().filter(|_| snapshot_name.is_some()) {
+                    self.source_cache.insert_source(source_name, source);
+                }
                 return Ok(manifest);
             }
-            snapshot?;
+            source?;
         }
+    }
+
+    /// Makes one attempt without a lookup of the source. Returns `None` if it has created no volume.
+    async fn fork_cached_source(
+        &self,
+        request_id: RequestId,
+        source: &ForkSource,
+        volume: NewVolume<'_>,
+    ) -> Result<Option<Manifest>, CatalogError> {
+        let (name, origin) = (volume.name, Some((source.volume, source.snapshot.root_id)));
+        validate_name("volume", name)?;
+        self.runtime.mark_coverage("catalog_fork_source_cached");
+        // A client waits for its first read, so the draft overlaps the lookup of a probably unused name.
+        let unused_name = FreeName::default();
+        let early_draft = OptionFuture::from(volume.first_owner.map(|owner| {
+            owner.start_prefetch(source.volume, &source.snapshot.root);
+            self.create_draft(name, &unused_name, origin)
+        }));
+        let (name_state, early_draft) =
+            tokio::join!(biased; self.check_name(request_id, name), early_draft);
+        let early_draft = early_draft.transpose()?.flatten();
+        let free_name = match name_state {
+            Ok(NameState::Free(free_name)) => {
+                check_refused_ids(&free_name.refused_request_ids, name, request_id)
+                    .map(|()| free_name)
+            }
+            Ok(NameState::CreatedByRequest(manifest)) => {
+                self.abandon_early_draft(request_id, volume, early_draft).await?;
+                return Ok(Some(*manifest));
+            }
+            Err(error) => Err(error),
+        };
+        let free_name = match free_name {
+            Ok(free_name) => free_name,
+            Err(error) => {
+                self.abandon_early_draft(request_id, volume, early_draft).await?;
+                return Err(error);
+            }
+        };
+        let draft = match early_draft {
+            Some(draft) if free_name.etag.is_some() => self.adopt_name(draft, &free_name).await?,
+            Some(draft) => Some(draft),
+            None => self.create_draft(name, &free_name, origin).await?,
+        };
+        let Some(draft) = draft else { return Ok(None) };
+        // The name of a damaged source may denote another volume by now.
+        let parent = async {
+            match read_manifest(&self.store, source.volume).await {
+                Err(error) if error.is_damage() => Ok(None),
+                result => Ok(Some(result?)),
+            }
+        };
+        let content =
+            self.pin_snapshot(&draft, &free_name, Precondition::None, source, parent).await?;
+        self.finish_creation(request_id, volume, &draft, content).await
+    }
+
+    async fn abandon_early_draft(
+        &self,
+        request_id: RequestId,
+        volume: NewVolume<'_>,
+        draft: Option<Versioned<Manifest>>,
+    ) -> Result<(), CatalogError> {
+        let Some(draft) = draft else { return Ok(()) };
+        self.finish_creation(request_id, volume, &draft, None).await.map(drop)
+    }
+
+    /// Gives `draft` the requests of the name's earlier volumes, which it needs before it is bound.
+    /// Returns `None` if it has been abandoned.
+    async fn adopt_name(
+        &self,
+        draft: Versioned<Manifest>,
+        free_name: &FreeName,
+    ) -> Result<Option<Versioned<Manifest>>, CatalogError> {
+        let next = Manifest {
+            origin: draft.origin,
+            ..self.create_manifest(draft.id, &draft.name, free_name)
+        };
+        // The version record of step 4 also covers this commit.
+        let (outcome, _) = begin_manifest_swap(&self.runtime, &self.store, &draft, next).await?;
+        Ok(match outcome {
+            SwapOutcome::Applied(draft) => Some(draft),
+            SwapOutcome::Superseded(_) => None,
+        })
     }
 
     async fn check_name(
@@ -204,7 +320,7 @@ impl Creator {
         name: &str,
     ) -> Result<NameState, CatalogError> {
         let Some(Binding { record, manifest, was_archived }) =
-            read_binding(&self.store, name, IndexListing::Concurrent, request_id).await?
+            read_binding(&self.store, name, IndexListing::Deferred, request_id).await?
         else {
             return Ok(NameState::Free(FreeName::default()));
         };
@@ -239,40 +355,47 @@ impl Creator {
         }
     }
 
-    /// Steps 1 and 2. Returns `None` if a collector has already abandoned the volume.
+    /// Step 1. `origin` is a fork's parent and pinned root. Returns `None` if a collector has already abandoned the volume.
     async fn create_draft(
         &self,
         name: &str,
         free_name: &FreeName,
-        parent: Option<VolumeId>,
+        origin: Option<(VolumeId, SnapshotId)>,
     ) -> Result<Option<Versioned<Manifest>>, CatalogError> {
         let id = draw_volume_id(&self.runtime, &self.store, name);
         let entry = IndexEntry { name: name.to_owned(), volume: id };
-        self.create_empty_object(&entry.get_key()).await?;
-        let verify_free_name = async {
-            match free_name.etag {
-                Some(_) => Ok(()),
-                None => rebuild_hidden_name_record(&self.store, &entry).await,
-            }
-        };
         let manifest = Manifest {
-            // The snapshot may not exist yet. The parent is enough for the collector of an
+            // A hidden snapshot may not exist yet. The parent is enough for the collector of an
             // abandoned fork, which goes on to collect the parent and its stale pins.
-            origin: parent.map(|volume| ForkOrigin {
+            origin: origin.map(|(volume, snapshot)| ForkOrigin {
                 volume,
-                snapshot: SnapshotId::default(),
+                snapshot,
                 depth: 0,
                 is_pin_required: true,
             }),
             ..self.create_manifest(id, name, free_name)
         };
-        let key = get_manifest_key(id);
-        let (outcome, ()) =
-            try_join(swap_record(&self.store, &key, None, manifest), verify_free_name).await?;
+        let (key, entry_key) = (get_manifest_key(id), entry.get_key());
+        let create_manifest =
+            async { Ok(create_unique_record(&self.store, &key, manifest).await?) };
+        let ((), outcome) = try_join(self.create_empty_object(&entry_key), create_manifest).await?;
         Ok(match outcome {
             SwapOutcome::Applied(draft) => Some(draft),
             SwapOutcome::Superseded(_) => None,
         })
+    }
+
+    /// Must precede [`Self::bind_name`], which then fails if the record of a used name was lost.
+    async fn verify_free_name(
+        &self,
+        draft: &Manifest,
+        free_name: &FreeName,
+    ) -> Result<(), CatalogError> {
+        let entry = IndexEntry { name: draft.name.clone(), volume: draft.id };
+        match free_name.etag {
+            Some(_) => Ok(()),
+            None => Ok(rebuild_hidden_name_record(&self.store, &entry).await?),
+        }
     }
 
     /// Returns whether the name is bound to `draft`. It stays so until `draft` is deleted.
@@ -286,23 +409,20 @@ impl Creator {
         Ok(matches!(outcome, SwapOutcome::Applied(_)))
     }
 
-    /// Steps 3 and 4 of a fork. Returns the child's content, or `None` if a step failed.
+    /// Steps 2 and 3 of a fork. Returns the child's content, or `None` if a step failed.
     async fn pin_snapshot(
         &self,
         draft: &Manifest,
         free_name: &FreeName,
         precondition: Precondition,
-        source: &Manifest,
-        snapshot: &Snapshot,
+        ForkSource { volume, snapshot }: &ForkSource,
+        read_parent: impl Future<Output = Result<Option<Versioned<Manifest>>, CatalogError>>,
     ) -> Result<Option<Manifest>, CatalogError> {
-        let pin = Pin { parent: source.id, snapshot: snapshot.root_id, child: draft.id };
-        let (is_bound, ()) =
-            try_join(self.bind_name(draft, free_name), self.create_pin(pin)).await?;
+        let pin = Pin { parent: *volume, snapshot: snapshot.root_id, child: draft.id };
+        try_join(self.verify_free_name(draft, free_name), self.create_pin(pin)).await?;
         // A collector that sees the snapshot retired after this read also lists the pin.
-        let parent = match snapshot.kind {
-            SnapshotKind::Hidden => read_manifest(&self.store, source.id).await?,
-            _ => read_snapshot_source(&self.store, source.id).await?,
-        };
+        let (is_bound, parent) = try_join(self.bind_name(draft, free_name), read_parent).await?;
+        let Some(parent) = parent else { return Ok(None) };
         if parent.find_pinned_snapshot(snapshot.root_id).is_none_or(|snapshot| snapshot.is_retired)
         {
             self.runtime.mark_coverage("catalog_fork_source_retired");
@@ -335,17 +455,24 @@ impl Creator {
         Ok(write_pin(&self.store, pin).await?)
     }
 
-    /// Step 5 or, without `content`, the abandonment of `draft`. Returns the volume if it exists.
+    /// Step 4 or, without `content`, the abandonment of `draft`. Returns the volume if it exists.
     async fn finish_creation(
         &self,
         request_id: RequestId,
+        volume: NewVolume<'_>,
         draft: &Versioned<Manifest>,
         content: Option<Manifest>,
     ) -> Result<Option<Manifest>, CatalogError> {
         let next = match content {
             Some(mut ready) => {
+                volume.apply(&mut ready);
                 ready.finish_creation(request_id.0);
                 record_request(&mut ready, request_id);
+                if let Some(owner) = volume.first_owner
+                    && let Some(manifest) = owner.commit_volume(draft, ready.clone()).await
+                {
+                    return Ok(Some(manifest));
+                }
                 ready
             }
             None => draft.value.clone().into_tombstone(),

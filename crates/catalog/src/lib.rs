@@ -8,6 +8,7 @@ mod creation;
 mod damage;
 mod edit;
 mod errors;
+mod first_owner;
 mod limits;
 mod listing;
 mod lookup;
@@ -20,6 +21,7 @@ mod request_ids;
 mod routing;
 pub mod schedule;
 mod settings;
+mod source_cache;
 mod unrecoverable;
 mod volume_ids;
 
@@ -29,6 +31,7 @@ pub use damage::read_indexed_manifest;
 pub use damage::{DISCARDED_EPOCH, discard_damaged_manifest, is_name_reused};
 pub use edit::{Edit, EditOutcome, UnsavedWrites, UserEdit};
 pub use errors::{create_in_use_error, create_pending_replay_error, create_unknown_result_error};
+pub use first_owner::FirstOwner;
 pub use limits::{BACKGROUND_LIMIT_FACTOR, MAX_SNAPSHOT_COUNT, MAX_VOLUME_SIZE_BYTES};
 pub use listing::{list_index_page, read_listed_manifest};
 pub use lookup::{

@@ -48,11 +48,14 @@ pub(crate) async fn read_request_record(
     request_id: RequestId,
 ) -> Result<Option<Versioned<NameRecord>>, CatalogError> {
     validate_name("volume", name)?;
-    let (record, archived) = Box::pin(try_join(
+    let (mut record, archived) = Box::pin(try_join(
         read_or_rebuild_name_record(store, name, listing),
         RequestArchive { store, scope: name }.find_request(request_id.0),
     ))
     .await?;
+    if record.is_none() && archived.is_some() && listing == IndexListing::Deferred {
+        record = Box::pin(read_name_record(store, name, IndexListing::AfterMiss)).await?;
+    }
     if record.is_none() && archived.is_some() {
         Box::pin(check_archive(store, name, request_id)).await?;
     }

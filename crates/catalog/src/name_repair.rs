@@ -18,12 +18,12 @@ use snapdisk_store::Store;
 use crate::{list_complete_index, read_indexed_manifest};
 
 /// When the index is listed, which confirms that a name without a record is unused.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum IndexListing {
     AfterMiss,
-    /// Saves two round trips for a name that is probably unused. The listing is unverified, so the
-    /// caller must run [`rebuild_hidden_name_record`] before it binds the name.
-    Concurrent,
+    /// For a name that is probably unused. The caller must run [`rebuild_hidden_name_record`]
+    /// before it binds the name.
+    Deferred,
 }
 
 /// Returns `None` if `name` is unused. A corrupt or lost record is rebuilt first.
@@ -33,20 +33,9 @@ pub(crate) async fn read_or_rebuild_name_record(
     listing: IndexListing,
 ) -> Result<Option<Versioned<NameRecord>>, ObjectError> {
     let key = get_name_key(name);
-    let list_early = async {
-        match listing {
-            IndexListing::AfterMiss => None,
-            IndexListing::Concurrent => Some(list_unverified_entries(store, name).await),
-        }
-    };
-    let (record, entries) = futures::join!(read_record(store, &key), list_early);
-    match record {
-        Ok(None) => {
-            let entries = match entries {
-                Some(entries) => entries?,
-                None => list_entries(store, name).await?,
-            };
-            if !rebuild_missing_record(store, &key, entries).await? {
+    match read_record(store, &key).await {
+        Ok(None) if listing == IndexListing::AfterMiss => {
+            if !rebuild_missing_record(store, &key, list_entries(store, name).await?).await? {
                 return Ok(None);
             }
         }
@@ -72,8 +61,8 @@ async fn rebuild_corrupt_record(store: &Store, name: &str) -> Result<(), ObjectE
     damage.replace_record_without_proof(store, NameRecord { volume }).await.map(drop)
 }
 
-/// Rebuilds a lost record that a falsely empty listing has hidden, so that the request that has
-/// stored `own_entry` cannot bind the name. This listing must contain that entry.
+/// Rebuilds a lost record, so that the request that has stored `own_entry` cannot bind the name.
+/// The listing must contain that entry, which exposes a falsely empty page.
 pub(crate) async fn rebuild_hidden_name_record(
     store: &Store,
     own_entry: &IndexEntry,
@@ -101,17 +90,6 @@ async fn rebuild_missing_record(
 
 async fn list_entries(store: &Store, name: &str) -> Result<Vec<IndexEntry>, ObjectError> {
     Ok(parse_index_entries(&store.list_all(&IndexEntry::get_name_prefix(name), None).await?))
-}
-
-async fn list_unverified_entries(
-    store: &Store,
-    name: &str,
-) -> Result<Vec<IndexEntry>, ObjectError> {
-    let objects = store.list_unverified(&IndexEntry::get_name_prefix(name), None, None).await?;
-    Ok(objects
-        .iterate_found_objects()
-        .filter_map(|object| IndexEntry::parse_key(&object.key))
-        .collect())
 }
 
 /// Returns the ready volume among `entries` or, without one, a volume whose manifest is damaged.

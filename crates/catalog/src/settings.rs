@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use snapdisk_format::manifest::{Durability, Manifest, SectorSizeRecord};
 use snapdisk_model::CatalogError;
 
+use crate::first_owner::FirstOwner;
+
 /// `None` keeps the volume's value: in a new volume the default, and in a fork its source's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VolumeSettings {
@@ -45,23 +47,26 @@ impl VolumeSettings {
 }
 
 /// The volume that a creation or a fork makes.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy)]
 pub struct NewVolume<'a> {
     pub name: &'a str,
     pub settings: VolumeSettings,
     /// See [`Manifest::is_temporary`].
     pub is_temporary: bool,
+    /// `None` creates the volume without an owner.
+    pub first_owner: Option<&'a dyn FirstOwner>,
 }
 
 impl NewVolume<'_> {
     pub(crate) fn apply(self, manifest: &mut Manifest) {
         self.settings.apply(manifest);
         manifest.is_temporary = self.is_temporary;
+        manifest.creating_command = self.first_owner.map(FirstOwner::get_command_digest);
     }
 }
 
 impl<'a> From<&'a str> for NewVolume<'a> {
     fn from(name: &'a str) -> Self {
-        Self { name, settings: VolumeSettings::default(), is_temporary: false }
+        Self { name, settings: VolumeSettings::default(), is_temporary: false, first_owner: None }
     }
 }

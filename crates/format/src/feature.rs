@@ -20,6 +20,8 @@ pub enum Feature {
     SingleWriter,
     /// Peer sets, their fence, and [`crate::manifest::Manifest::confirming_log`].
     PeerConfirmation,
+    /// [`crate::manifest::Manifest::creating_command`].
+    AttachedForks,
 }
 
 /// A request needs a [`Feature`] whose format version the cluster has not activated.
@@ -62,6 +64,7 @@ impl Feature {
             Self::FixedSectorSize => 4,
             Self::SingleWriter => 4,
             Self::PeerConfirmation => 4,
+            Self::AttachedForks => 4,
         }
     }
 }

@@ -13,7 +13,9 @@ pub mod write_loss;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::attachment::{Attachment, EndpointId, GatewayPosition, LatestAttachment, WriteHash};
+pub use self::attachment::{
+    Attachment, CommandDigest, EndpointId, GatewayPosition, LatestAttachment, WriteHash,
+};
 pub use self::invariants::InvariantViolation;
 pub use self::owner::{ClientConnection, Incarnation, ReplaySource};
 pub use self::request_result::RequestResult;
@@ -102,6 +104,9 @@ pub struct Manifest {
     pub refused_request_ids: Vec<u64>,
     /// The request that made the volume ready. `None` in an abandoned volume.
     pub creation_request_id: Option<u64>,
+    /// The `attach --fork-of` command that created the volume. Only that command attaches it again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub creating_command: Option<CommandDigest>,
     /// The last earlier volume of the same name on which a request took effect.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub predecessor: Option<VolumeId>,
@@ -177,6 +182,7 @@ impl Manifest {
             request_ids: Vec::new(),
             refused_request_ids: Vec::new(),
             creation_request_id: None,
+            creating_command: None,
             predecessor: None,
             dropped_snapshots: Vec::new(),
             superseded_results: Vec::new(),

@@ -205,7 +205,9 @@ impl Cluster {
         };
         // These calls make several store requests in sequence.
         let factor = match call {
-            Call::Resolve { .. } | Call::OpenSnapshot { is_confirmed: false, .. } => 2,
+            Call::Resolve { .. }
+            | Call::AttachFork(_)
+            | Call::OpenSnapshot { is_confirmed: false, .. } => 2,
             _ => 1,
         };
         self.runtime.timeout(self.call_timeout * factor, exchange).await?
@@ -324,7 +326,7 @@ impl Cluster {
                         Ok(result) => return result.map(|(output, _)| output),
                         Err(error) => {
                             self.record_error(&address, &error);
-                            if error.is_rejection() && matches!(call, Call::Resolve { .. }) {
+                            if error.is_rejection() && matches!(call, Call::Resolve { .. } | Call::AttachFork(_)) {
                                 rejecting_servers.insert(address);
                                 if servers.iter().all(|it| rejecting_servers.contains(it)) {
                                     return Err(self.create_rejection());
@@ -348,8 +350,13 @@ impl Cluster {
 fn classify_refusal(call: &Call, refusal: Refusal) -> Refusal {
     let Refusal::Rejected(message) = refusal else { return refusal };
     // `RecordSectorSize` precedes the device, so its rejection fails no request of a client.
-    let is_attached =
-        !matches!(call, Call::Resolve { .. } | Call::Attach(_) | Call::RecordSectorSize { .. });
+    let is_attached = !matches!(
+        call,
+        Call::Resolve { .. }
+            | Call::Attach(_)
+            | Call::AttachFork(_)
+            | Call::RecordSectorSize { .. }
+    );
     if is_attached && DELETION_TEXTS.iter().any(|text| message.contains(text)) {
         Refusal::AttachmentEnded
     } else if is_attached || message.contains(NEWER_FORMAT_TEXT) {

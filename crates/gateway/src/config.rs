@@ -38,6 +38,8 @@ pub trait AttachmentHistory: Debug + Send + Sync {
 pub struct GatewayConfig {
     /// `NAME`, or `NAME@SNAPSHOT` for a read-only snapshot.
     pub target: String,
+    /// `NAME@SNAPSHOT`, from which a new attachment creates `target` as a fork.
+    pub fork_of: Option<String>,
     /// The NBD addresses of some servers. The gateway learns the others from them.
     pub servers: Vec<String>,
     /// Used while no known server answers.
@@ -91,6 +93,7 @@ impl GatewayConfig {
         let holder = holder.into();
         Self {
             target: target.into(),
+            fork_of: None,
             servers,
             discovery: None,
             endpoint: EndpointId::new(&holder),

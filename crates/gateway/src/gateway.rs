@@ -3,12 +3,15 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use snapdisk_block::Completion;
 use snapdisk_format::AttachmentId;
 use snapdisk_format::export::{compute_snapshot_token, compute_volume_token};
 use snapdisk_format::manifest::{Incarnation, SectorSizeRecord};
-use snapdisk_protocol::gateway::{AttachRequest, Attached, Call, Export, Refusal, Resolved};
+use snapdisk_protocol::gateway::{
+    AttachForkRequest, AttachRequest, Attached, Call, Export, Forked, Refusal, Resolved,
+};
 use snapdisk_runtime::{Network, Runtime, Task};
 
 use crate::cluster::Cluster;
@@ -25,6 +28,8 @@ use crate::write_ring::{Recovered, SharedMemory, WriteRing};
 pub struct Gateway<C> {
     context: Arc<Context<C>>,
     initial_state: ResumeState,
+    /// [`Attached::sector_size`], until its first use.
+    initial_sector_size: Mutex<Option<SectorSizeRecord>>,
     _supervisor: Task<()>,
 }
 
@@ -70,12 +75,14 @@ impl<C: Completion + Send + 'static> Gateway<C> {
             timeout,
             last_error: cluster.get_last_error(),
         };
+        let initial_sector_size = Mutex::default();
         let find_owner = async {
             if let Some(state) = saved_state {
                 let owner = state.locate_owner(&cluster).await?;
                 return Ok((state, owner));
             }
             let (export, attached) = create_attachment(&runtime, &cluster, &config).await?;
+            *initial_sector_size.lock() = attached.sector_size;
             let state = ResumeState {
                 export,
                 export_name: format_export_name(&config.target, export, &attached),
@@ -122,7 +129,7 @@ impl<C: Completion + Send + 'static> Gateway<C> {
             .timeout(deadline - runtime.now(), wait_until_ready)
             .await
             .map_err(|_| create_timeout_error(&context.cluster))??;
-        Ok(Self { context, initial_state, _supervisor })
+        Ok(Self { context, initial_state, initial_sector_size, _supervisor })
     }
 
     /// Returns the state for [`StartMode::Resume`]. Save it before the device gets its first write.
@@ -149,6 +156,9 @@ impl<C: Completion + Send + 'static> Gateway<C> {
 
     /// Returns the record of the volume or snapshot, or `None` if the cluster keeps none.
     pub async fn read_sector_size(&self) -> Result<Option<SectorSizeRecord>, GatewayError> {
+        if let Some(record) = self.initial_sector_size.lock().take() {
+            return Ok(Some(record));
+        }
         let target = self.context.config.target.clone();
         let resolved = self.call_cluster(&Call::Resolve { target }).await?;
         self.check_snapshot_name(&resolved).map(|()| resolved.sector_size)
@@ -255,26 +265,52 @@ async fn create_attachment(
     }
 }
 
+async fn resolve_or_fork(
+    runtime: &Runtime,
+    cluster: &Cluster,
+    config: &GatewayConfig,
+    attachment: AttachmentId,
+) -> Result<Forked, Refusal> {
+    let (name, servers) = (config.target.clone(), cluster.list_servers(None));
+    let Some(source) = config.fork_of.clone() else {
+        let resolved = cluster.call_any_server(&servers, &Call::Resolve { target: name }).await?;
+        return Ok(Forked { resolved, attached: None });
+    };
+    let (holder, endpoint, request_id) =
+        (config.holder.clone(), config.endpoint, runtime.random_u64());
+    let request = AttachForkRequest { name, source, request_id, attachment, holder, endpoint };
+    config.is_attachment_requested.store(true, Ordering::Relaxed);
+    cluster.call_any_server(&servers, &Call::AttachFork(request)).await
+}
+
 async fn try_create_attachment(
     runtime: &Runtime,
     cluster: &Cluster,
     config: &GatewayConfig,
     attachment: Option<AttachmentId>,
 ) -> Result<(Export, Attached), Refusal> {
-    let call = Call::Resolve { target: config.target.clone() };
-    let Resolved { volume, token, snapshot, servers, .. } =
-        cluster.call_any_server(&cluster.list_servers(None), &call).await?;
+    let attachment = attachment.unwrap_or_else(|| AttachmentId(runtime.random_u64()));
+    let Forked { resolved: Resolved { volume, token, snapshot, servers, .. }, attached } =
+        resolve_or_fork(runtime, cluster, config, attachment).await?;
     cluster.learn_servers(servers);
+    if let Some(attached) = attached {
+        return Ok((Export::Volume { volume, attachment }, attached));
+    }
     let servers = cluster.list_servers(None);
     if let Some(snapshot) = snapshot {
         let export = Export::Snapshot { volume, snapshot };
         let owner: Incarnation = cluster.call_any_server(&servers, &Call::Locate(export)).await?;
         return Ok((
             export,
-            Attached { owner, gateway_token: None, name_salt: 0, is_single_writer: false },
+            Attached {
+                owner,
+                gateway_token: None,
+                name_salt: 0,
+                is_single_writer: false,
+                sector_size: None,
+            },
         ));
     }
-    let attachment = attachment.unwrap_or_else(|| AttachmentId(runtime.random_u64()));
     let (holder, is_forced) = (config.holder.clone(), config.is_forced);
     let endpoint = Some(config.endpoint);
     let call = Call::Attach(AttachRequest {

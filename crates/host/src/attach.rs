@@ -41,6 +41,7 @@ pub async fn run_attachment(
     supervisor: &dyn Supervisor,
     inheritance: Option<Inheritance>,
 ) -> Result<()> {
+    options.check_fork_source()?;
     let is_reloaded = inheritance.is_some();
     let open = SavedState::open(options, inheritance);
     let saved =

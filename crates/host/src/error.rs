@@ -26,7 +26,17 @@ pub enum HostError {
     #[error("{context}: {cause}")]
     Io { context: String, cause: io::Error },
 
+    #[error(
+        "cannot create {target} as a fork of {fork_of}: expected NAME --fork-of SOURCE@SNAPSHOT"
+    )]
+    InvalidForkSource { target: String, fork_of: String },
+
     // The selection of a saved state.
+    #[error(
+        "volume {0} already exists, and has an interrupted attachment from another command on this \
+         host; resume that one without --fork-of"
+    )]
+    UnrelatedSavedState(String),
     #[error("--state-dir {} must belong to user {user_id}, and must not be writable by others", path.display())]
     UntrustedStateDirectory { path: PathBuf, user_id: u32 },
     #[error("another process has locked {}", .0.display())]

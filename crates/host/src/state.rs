@@ -110,6 +110,9 @@ pub struct StateRecord {
     pub version: u32,
     pub boot_id: String,
     pub target: String,
+    /// The value of `--fork-of` in the command that started the attachment.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fork_of: Option<String>,
     /// The values of `--server`, or else of `--api`: another cluster may have the same `target`.
     pub cluster_addresses: Vec<String>,
     pub socket: Option<PathBuf>,

@@ -12,7 +12,7 @@ use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
 use crate::error::ObjectError;
-use crate::records::{SwapOutcome, Versioned, begin_replacement};
+use crate::records::{SwapOutcome, Versioned, begin_replacement, replace_first_version};
 use crate::requests::archive_manifest_requests;
 use crate::rollback::VersionUpdate;
 use crate::snapshot_copy::update_snapshot_copy;
@@ -54,6 +54,14 @@ impl<'a> ManifestCommit<'a> {
         store: &Store,
     ) -> Result<(SwapOutcome<Manifest>, VersionUpdate), ObjectError> {
         let key = get_manifest_key(self.current.id);
+        // A draft has no version record, and every later read verifies the result.
+        if self.current.state == VolumeState::Creating
+            && self.next.state == VolumeState::Ready
+            && let Some(result) =
+                replace_first_version(store, &key, &self.current.etag, self.next.clone()).await?
+        {
+            return Ok(result);
+        }
         begin_replacement(runtime, store, &key, self.current, self.next.clone()).await
     }
 }

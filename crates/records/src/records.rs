@@ -95,6 +95,28 @@ pub async fn swap_record<T: Record>(
     Ok(outcome)
 }
 
+/// Like [`swap_record`] for a key that no writer has used, so that no version record needs a read.
+pub async fn create_unique_record<T: Record>(
+    store: &Store,
+    key: &str,
+    value: T,
+) -> Result<SwapOutcome<T>, ObjectError> {
+    Box::pin(swap_unverified_record(store, key, None, value)).await
+}
+
+/// Replaces a record that has no version record yet. Returns `None` after a conflict.
+pub(crate) async fn replace_first_version<T: Record>(
+    store: &Store,
+    key: &str,
+    etag: &ETag,
+    next: T,
+) -> Result<Option<(SwapOutcome<T>, VersionUpdate)>, ObjectError> {
+    let outcome = Box::pin(swap_unverified_record(store, key, Some(etag), next)).await?;
+    let SwapOutcome::Applied(stored) = &outcome else { return Ok(None) };
+    let update = VersionBound::default().plan_update::<T>(key, stored.get_tracked_version());
+    Ok(Some((outcome, update)))
+}
+
 async fn begin_swap<T: Record>(
     store: &Store,
     key: &str,

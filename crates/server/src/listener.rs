@@ -19,6 +19,7 @@ use crate::connection::{
 use crate::connection_slots::{ConnectionSlot, ConnectionSlots};
 use crate::gateway::GatewayService;
 use crate::listing::VolumeLister;
+use crate::operations::VolumeOperations;
 use crate::peer::PeerRequest;
 
 /// Sockets beyond the connection limit, so that peers and handshakes work when clients reach it.
@@ -32,12 +33,16 @@ pub(crate) struct ConnectionAcceptor {
 }
 
 impl ConnectionAcceptor {
-    pub fn new(context: Arc<ConnectionContext>, lister: VolumeLister) -> Arc<Self> {
+    pub fn new(
+        context: Arc<ConnectionContext>,
+        lister: VolumeLister,
+        volumes: Arc<VolumeOperations>,
+    ) -> Arc<Self> {
         let node = context.cluster.node.clone();
         // Handshakes and the calls of gateways must not wait behind API calls.
         let admission = Arc::new(CallAdmission::new(node.store.clone()));
         let clients = ClientService::new(context.clone(), admission.clone(), lister);
-        let gateways = GatewayService::new(context.clone(), admission);
+        let gateways = GatewayService::new(context.clone(), admission, volumes);
         Arc::new(Self { context, node, clients, gateways })
     }
 

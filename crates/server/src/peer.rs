@@ -1,5 +1,7 @@
 //! The table of all requests between servers, which decodes them and assigns their handlers.
 
+use std::sync::Arc;
+
 use serde::Deserialize;
 use snapdisk_cluster::{
     AcquireVolume, Cluster, ConfirmOwnership, DetachVolume, Drain, FenceLog, FindOpenConnections,
@@ -17,6 +19,7 @@ use crate::listing::{SummarizeVolumes, VolumeLister};
 use crate::loss_source::GetLastWriteLoss;
 use crate::maintenance::{JobRunner, RunJob};
 use crate::member_credentials::GetCredentialName;
+use crate::operations::{CreateAttachedFork, VolumeOperations};
 use crate::usage::{SampleUsage, UsageSampler};
 
 /// The components that execute this crate's requests.
@@ -25,6 +28,7 @@ pub(crate) struct Handlers {
     pub usage: UsageSampler,
     pub lister: VolumeLister,
     pub edit_router: EditRouter,
+    pub volumes: Arc<VolumeOperations>,
     pub cluster: Cluster,
     pub forwarded_clients: ForwardedClients,
 }
@@ -86,6 +90,7 @@ define_requests! {
     server {
         AcquireVolume,
         ConfirmConnection => forwarded_clients,
+        CreateAttachedFork => volumes,
         Drain,
         FenceLog,
         FindOpenConnections,

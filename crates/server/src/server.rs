@@ -18,6 +18,7 @@ use snapdisk_store::{Store, StoreBackend};
 
 use crate::connection::{ConnectionContext, ConnectionRegistry};
 use crate::edit_router::EditRouter;
+use crate::gateway::sample_server_addresses;
 use crate::listener::ConnectionAcceptor;
 use crate::listing::VolumeLister;
 use crate::maintenance::{JobRunner, MaintenanceConfig, MaintenanceService};
@@ -51,7 +52,7 @@ pub struct Server(Arc<ServerState>);
 pub struct ServerState {
     connections: Arc<ConnectionContext>,
     pub(crate) cluster: Cluster,
-    pub volumes: VolumeOperations,
+    pub volumes: Arc<VolumeOperations>,
     pub lister: VolumeLister,
     pub jobs: JobRunner,
     maintenance: Arc<MaintenanceService>,
@@ -119,7 +120,7 @@ impl Server {
                 registry,
             )),
             tasks: Mutex::default(),
-            volumes,
+            volumes: Arc::new(volumes),
             lister: lister.clone(),
             jobs: jobs.clone(),
             maintenance: Arc::new(maintenance),
@@ -133,6 +134,7 @@ impl Server {
             jobs,
             lister,
             edit_router,
+            volumes: server.volumes.clone(),
         }
         .register_handlers(&server.request_handlers);
         server.spawn_tasks(listener);
@@ -161,6 +163,15 @@ impl Server {
 
     pub async fn get_status(&self) -> Result<ClusterStatus, ApiError> {
         self.cluster.administration.get_status().await
+    }
+
+    /// Returns the NBD addresses of this server and of some others, without a request to the store.
+    pub fn sample_addresses(&self) -> Vec<String> {
+        let node = &self.cluster.node;
+        let mut addresses = sample_server_addresses(&self.cluster, node.runtime.random_u64());
+        addresses.retain(|address| *address != node.nbd_address);
+        addresses.insert(0, node.nbd_address.clone());
+        addresses
     }
 
     /// Measures the request rates of the cluster's volumes for one second.
@@ -243,7 +254,11 @@ impl Server {
 
     fn spawn_tasks(&self, listener: Arc<dyn Listener>) {
         let (runtime, server) = (&self.cluster.node.runtime, self.clone());
-        let acceptor = ConnectionAcceptor::new(self.connections.clone(), self.lister.clone());
+        let acceptor = ConnectionAcceptor::new(
+            self.connections.clone(),
+            self.lister.clone(),
+            self.volumes.clone(),
+        );
         let mut tasks = vec![runtime.spawn(acceptor.accept_connections(listener))];
         tasks.extend(self.cluster.spawn_tasks());
         let exports = self.connections.exports.clone();

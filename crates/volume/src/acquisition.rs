@@ -58,6 +58,16 @@ impl From<Fenced> for AcquireError {
     }
 }
 
+/// The manifest that an acquisition replaces, unless it is outdated.
+pub(crate) enum KnownManifest {
+    Recent(Versioned<Manifest>),
+    /// The acquisition also completes the volume's creation, with `content`.
+    Draft {
+        draft: Versioned<Manifest>,
+        content: Box<Manifest>,
+    },
+}
+
 type Attempt = Shared<oneshot::Receiver<Result<Volume, AcquireError>>>;
 
 pub(crate) struct Acquirer {
@@ -104,7 +114,7 @@ impl Acquirer {
     pub async fn acquire_volume(
         self: &Arc<Self>,
         id: VolumeId,
-        known: Option<Versioned<Manifest>>,
+        known: Option<KnownManifest>,
     ) -> Result<Volume, AcquireError> {
         let attempt = {
             let mut attempts = self.attempts.lock();
@@ -141,11 +151,7 @@ impl Acquirer {
         join_all(running).await;
     }
 
-    fn start_attempt(
-        self: &Arc<Self>,
-        id: VolumeId,
-        known: Option<Versioned<Manifest>>,
-    ) -> Attempt {
+    fn start_attempt(self: &Arc<Self>, id: VolumeId, known: Option<KnownManifest>) -> Attempt {
         let (sender, receiver) = oneshot::channel();
         let this = self.clone();
         self.context.runtime.spawn_detached(async move {
@@ -163,7 +169,7 @@ impl Acquirer {
     async fn open_volume(
         &self,
         id: VolumeId,
-        known: Option<Versioned<Manifest>>,
+        known: Option<KnownManifest>,
     ) -> Result<Volume, AcquireError> {
         // The creation of the set overlaps the acquisition.
         self.context.request_peer_set();
@@ -173,13 +179,19 @@ impl Acquirer {
                 .as_ref()
                 .is_none_or(|owner| self.closed_logs.get_lease_expiry(owner.log).is_some())
         };
-        let manifest = match known {
+        let (manifest, first_content) = match known {
             // A refusal must rest on a fresh read; a stale manifest merely loses the CAS.
-            Some(known) if known.state == VolumeState::Ready && is_unowned(&known) => known,
-            _ => read_manifest(&self.context.store, id).await?,
+            Some(KnownManifest::Recent(known))
+                if known.state == VolumeState::Ready && is_unowned(&known) =>
+            {
+                (known, None)
+            }
+            Some(KnownManifest::Draft { draft, content }) => (draft, Some(*content)),
+            _ => (read_manifest(&self.context.store, id).await?, None),
         };
+        let is_new = first_content.is_some();
         let (manifest, loss_age_origin, log, batches, update) =
-            self.advance_epoch(manifest).await?;
+            self.advance_epoch(manifest, first_content).await?;
         let volume = Volume::open(
             self.context.clone(),
             log,
@@ -189,7 +201,9 @@ impl Acquirer {
             batches,
             self.context.start_version_update(update),
         )?;
-        volume.start_warm_up();
+        if !is_new {
+            volume.start_warm_up();
+        }
         Ok(volume)
     }
 
@@ -246,6 +260,7 @@ impl Acquirer {
     async fn advance_epoch(
         &self,
         mut current: Versioned<Manifest>,
+        mut first_content: Option<Manifest>,
     ) -> Result<
         (Versioned<Manifest>, Instant, Arc<Log>, Vec<BatchRecord>, VersionUpdate),
         AcquireError,
@@ -253,10 +268,10 @@ impl Acquirer {
         let Context { runtime, store, .. } = &*self.context;
         let (owner, lease) = (&self.owner, self.logs.store_log.get_lease());
         loop {
-            if current.state != VolumeState::Ready {
-                return Err(AcquireError::NotReady(current.state));
+            let mut next = first_content.take().unwrap_or_else(|| current.value.clone());
+            if next.state != VolumeState::Ready {
+                return Err(AcquireError::NotReady(next.state));
             }
-            let mut next = current.value.clone();
             let mut lease_expiry = Instant::default();
             // If the manifest names this log, an earlier attempt failed before any write.
             if let Some(previous) =

@@ -17,7 +17,7 @@ use snapdisk_records::{ObjectError, Versioned};
 use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_store::Store;
 
-use crate::acquisition::{AcquireError, Acquirer};
+use crate::acquisition::{AcquireError, Acquirer, KnownManifest};
 use crate::config::EngineConfig;
 use crate::context::Context;
 use crate::log_cache::LogCache;
@@ -171,7 +171,17 @@ impl Engine {
         id: VolumeId,
         known: Option<Versioned<Manifest>>,
     ) -> Result<Volume, AcquireError> {
-        self.0.acquirer.acquire_volume(id, known).await
+        self.0.acquirer.acquire_volume(id, known.map(KnownManifest::Recent)).await
+    }
+
+    /// Replaces `draft`, a manifest in the state `Creating`, with `content` and this owner.
+    pub async fn acquire_new_volume(
+        &self,
+        draft: Versioned<Manifest>,
+        content: Manifest,
+    ) -> Result<Volume, AcquireError> {
+        let (id, content) = (draft.id, Box::new(content));
+        self.0.acquirer.acquire_volume(id, Some(KnownManifest::Draft { draft, content })).await
     }
 
     /// Until the result is dropped, an acquisition of `id` enables the volume's write cache. That

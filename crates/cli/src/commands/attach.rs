@@ -26,12 +26,16 @@ use crate::process::{
 #[command(after_help = "Examples:
   snapdisk attach work                          # prints /dev/nbdN
   snapdisk attach work --socket /run/work.sock  # prints a URI for QEMU; needs no driver or root
+  snapdisk attach job --fork-of template@v1     # creates the volume job
   snapdisk attach work@nightly --ephemeral      # a snapshot that can be mounted
   snapdisk attach work@nightly                  # read-only")]
 pub struct Arguments {
     /// The volume, or one of its snapshots
     #[arg(value_name = "NAME[@SNAPSHOT]")]
     target: VolumeOrSnapshot,
+    /// Create the volume as a fork of this snapshot; the same command attaches that fork again
+    #[arg(long, value_name = "SOURCE@SNAPSHOT", conflicts_with = "ephemeral")]
+    fork_of: Option<VolumeOrSnapshot>,
     /// The kernel device to use [default: a free one]
     #[arg(long, value_name = "/dev/nbdN")]
     device: Option<DevicePath>,
@@ -78,6 +82,7 @@ impl Arguments {
             records: self.records.to_record_directory(),
         };
         AttachOptions {
+            fork_of: self.fork_of.clone(),
             device: self.device,
             sector_size: self.sector_size.or(self.default_sector_size),
             is_ephemeral: self.ephemeral,

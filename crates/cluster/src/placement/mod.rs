@@ -17,7 +17,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_format::log::LogState;
-use snapdisk_format::manifest::{Incarnation, Manifest};
+use snapdisk_format::manifest::{Durability, Incarnation, Manifest};
 use snapdisk_format::{Epoch, LogId, VolumeId};
 use snapdisk_records::Versioned;
 use snapdisk_store::ETag;
@@ -167,12 +167,7 @@ impl Placer {
                     .and_then(accept_target),
                 None => {
                     let load = self.node.load_meter.get_volume_measurement(manifest.id).load;
-                    let preferred = self.sampler.select_preferred_members([&load], 1);
-                    (self.sampler)
-                        .sample_targets(class, Targets::SINGLE_SAMPLE_COUNT, None, &preferred)
-                        .await
-                        .select_best_target(class, &load)
-                        .and_then(|target| accept_target(target))
+                    self.select_target(class, &load, accept_target).await
                 }
             };
             if target.is_none() && self.is_drained_after_outage() {
@@ -196,6 +191,32 @@ impl Placer {
             self.node.get_latest_engine().prefetch_closed_log(log.id, log.state.clone());
         }
         self.acquire_locally(manifest.id, Some(manifest)).await
+    }
+
+    async fn select_target(
+        &self,
+        class: Durability,
+        load: &VolumeLoad,
+        accept_target: impl FnOnce(&Target) -> Option<Incarnation>,
+    ) -> Option<Incarnation> {
+        let preferred = self.sampler.select_preferred_members([load], 1);
+        (self.sampler)
+            .sample_targets(class, Targets::SINGLE_SAMPLE_COUNT, None, &preferred)
+            .await
+            .select_best_target(class, load)
+            .and_then(|target| accept_target(target))
+    }
+
+    /// Returns a lightly loaded server for a volume that does not exist yet.
+    pub async fn select_first_owner(&self, class: Durability) -> Option<Incarnation> {
+        self.select_target(class, &VolumeLoad::default(), |it| Some(it.server.clone())).await
+    }
+
+    /// Reports whether this server may acquire a new volume of `class` without a placement.
+    pub fn is_taking_class(&self, class: Durability) -> bool {
+        !self.node.is_draining()
+            && self.node.supports_class(class)
+            && !self.node.get_latest_engine().is_log_unavailable()
     }
 
     /// Returns the write history that the last owner sent to this server after a failed handover.

@@ -50,6 +50,16 @@ impl EndpointId {
     }
 }
 
+/// A digest of the endpoint and the source of an `attach --fork-of` command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommandDigest(u64);
+
+impl CommandDigest {
+    pub fn new(endpoint: EndpointId, source: &str) -> Self {
+        Self(EndpointId::new(&format!("{} {source}", endpoint.0)).0)
+    }
+}
+
 /// A volume's current attachment or, without one, its most recent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LatestAttachment {

@@ -134,6 +134,7 @@ impl Manifest {
             superseded_results: _,
             is_temporary: _,
             is_deletion_forced: _,
+            creating_command: _,
         } = self;
         let snapshots = self.iterate_visible_snapshots().cloned().collect();
         Self {

@@ -18,6 +18,8 @@ pub struct AttachmentRequest {
     pub device: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sector_size_bytes: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fork_of: Option<String>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub force: bool,
 }
@@ -46,13 +48,16 @@ impl AttachmentRequest {
         }
         let device = self.device.as_deref().map(str::parse).transpose();
         let sector_size = self.sector_size_bytes.map(SectorSize::from_bytes).transpose();
-        Ok(AttachOptions {
+        let options = AttachOptions {
+            fork_of: self.fork_of.as_deref().map(str::parse).transpose()?,
             socket: self.socket.clone(),
             device: device.map_err(create_argument_error)?,
             sector_size: sector_size.map_err(create_argument_error)?,
             is_forced: self.force,
             ..defaults
-        })
+        };
+        options.check_fork_source().map_err(create_argument_error)?;
+        Ok(options)
     }
 }
 

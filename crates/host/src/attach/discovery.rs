@@ -19,6 +19,22 @@ pub async fn list_servers(
     Ok(cluster.create_client()?.get_status().await?.list_reachable_addresses())
 }
 
+/// Like [`list_servers`], but without the round trips to the store and to all servers that the
+/// cluster's status needs. Some addresses may be those of failed servers.
+pub async fn sample_servers(
+    configured_servers: &[String],
+    cluster: &ClusterAccess,
+) -> Result<Vec<String>> {
+    if configured_servers.is_empty() {
+        match cluster.create_client()?.sample_addresses().await {
+            // A server of format version 3 lacks the call. The status reports any other cause again.
+            Err(error) if !error.is_retryable() => {}
+            result => return Ok(result?),
+        }
+    }
+    list_servers(configured_servers, cluster).await
+}
+
 pub struct ApiDiscovery(pub ClusterAccess);
 
 impl fmt::Debug for ApiDiscovery {

@@ -23,6 +23,7 @@ pub fn create_config(options: &AttachOptions, mut servers: Vec<String>) -> Gatew
             .is_empty()
             .then(|| Arc::new(ApiDiscovery(options.cluster.clone())) as _),
         endpoint: identify_endpoint(options.socket.as_deref()),
+        fork_of: options.fork_of.as_ref().map(ToString::to_string),
         is_forced: options.is_forced,
         hold_registry: Some(Arc::new(HoldDirectory::new(
             options.records.get_path().join("holds"),

@@ -8,6 +8,7 @@ use snapdisk_attach::MemoryPool;
 use snapdisk_attach::kernel::{DevicePath, SectorSize};
 
 use crate::cluster_access::ClusterAccess;
+use crate::error::{HostError, Result};
 use crate::identity::HostIdentity;
 use crate::record::RecordDirectory;
 use crate::state::StateRoot;
@@ -15,6 +16,8 @@ use crate::target::VolumeOrSnapshot;
 
 pub struct AttachOptions {
     pub target: VolumeOrSnapshot,
+    /// The snapshot from which a new attachment creates `target`.
+    pub fork_of: Option<VolumeOrSnapshot>,
     /// The Unix socket to serve. `None` selects a kernel device.
     pub socket: Option<PathBuf>,
     /// `None` selects a free device.
@@ -40,4 +43,16 @@ pub struct AttachOptions {
     pub host: HostIdentity,
     pub records: RecordDirectory,
     pub state: StateRoot,
+}
+
+impl AttachOptions {
+    pub(crate) fn check_fork_source(&self) -> Result<()> {
+        match &self.fork_of {
+            Some(source) if source.snapshot.is_none() || self.target.snapshot.is_some() => {
+                let (target, fork_of) = (self.target.to_string(), source.to_string());
+                Err(HostError::InvalidForkSource { target, fork_of })
+            }
+            _ => Ok(()),
+        }
+    }
 }

@@ -68,6 +68,7 @@ impl SavedState {
             version: STATE_VERSION,
             boot_id: read_boot_id().with_context(|| "cannot read the kernel's boot_id".into())?,
             target: options.target.to_string(),
+            fork_of: options.fork_of.as_ref().map(ToString::to_string),
             cluster_addresses: addresses.clone(),
             socket: socket.with_context(|| "cannot use --socket".into())?,
             socket_mount: options.socket.as_deref().map(identify_private_mount),
@@ -91,7 +92,12 @@ impl SavedState {
             directory,
             is_same_endpoint: inheritance.is_some() || is_same_endpoint(options, &saved),
             has_common_address: saved.cluster_addresses.iter().any(|it| addresses.contains(it)),
-            record: StateRecord { device: saved.device, gateway: saved.gateway, ..record },
+            record: StateRecord {
+                fork_of: saved.fork_of,
+                device: saved.device,
+                gateway: saved.gateway,
+                ..record
+            },
             inheritance,
             reload_lock: None,
             skipped_paths,

@@ -12,7 +12,7 @@ use snapdisk_format::AttachmentId;
 use snapdisk_runtime::system::create_runtime;
 
 use super::Attachment;
-use super::discovery::list_servers;
+use super::discovery::{list_servers, sample_servers};
 use super::gateway_config::create_config;
 use super::state_search::lock_interrupted_starts;
 use super::temporary_files::create_overlay_file;
@@ -145,7 +145,7 @@ impl Attachment<'_> {
         let overlay_file =
             options.is_ephemeral.then(|| create_overlay_file(options)).transpose()?;
         let servers = supervisor
-            .run_until_stop_request(list_servers(&options.servers, &options.cluster))
+            .run_until_stop_request(sample_servers(&options.servers, &options.cluster))
             .await;
         let mut config = create_config(options, servers.map_err(HostError::classify_start_error)?);
         let interrupted_starts = lock_interrupted_starts(options, &self.saved.record)?;

@@ -89,6 +89,9 @@ pub async fn find_dead_attachment(
         if saved.gateway.is_none() || saved.boot_id != expected.boot_id {
             directory.remove()?;
         } else if saved.version == expected.version && !options.is_ephemeral {
+            if expected.fork_of.is_some() && saved.fork_of != expected.fork_of {
+                return Err(HostError::UnrelatedSavedState(saved.target));
+            }
             if options.device.is_none() {
                 check_same_sandbox(&saved, expected)?;
             }

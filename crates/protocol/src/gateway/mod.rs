@@ -3,6 +3,7 @@
 //! A connection carries one [`Call`] and its result. After a successful [`Call::Open`] it becomes
 //! a *link*: a stream of [`Command`] frames to the server, and of [`Event`] frames from it.
 
+mod fork;
 mod frame;
 
 use std::ops::Range;
@@ -14,6 +15,7 @@ use snapdisk_format::manifest::{Incarnation, SectorSizeRecord, WriteHash};
 use snapdisk_format::snapshot_hold::SnapshotHold;
 use snapdisk_format::{AttachmentId, ExportToken, LogId, SnapshotId, VolumeId};
 
+pub use fork::{AttachForkRequest, Forked};
 pub use frame::{FrameReader, FrameWriter};
 pub use snapdisk_format::export::EndpointId;
 
@@ -50,6 +52,9 @@ pub enum Call {
     Echo { export: Export, padding: String },
     /// Returns `()`. Only for a cluster that reports [`Resolved::sector_size`].
     RecordSectorSize { volume: VolumeId, attachment: AttachmentId, record: SectorSizeRecord },
+    /// Creates a volume as a fork, and attaches it in the same commit. Returns [`Forked`]. A server of
+    /// format version 3 rejects this call.
+    AttachFork(AttachForkRequest),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -112,6 +117,9 @@ pub struct Attached {
     /// change during an attachment.
     #[serde(default)]
     pub is_single_writer: bool,
+    /// `Some` for a new fork. It saves the gateway a [`Call::Resolve`].
+    #[serde(default)]
+    pub sector_size: Option<SectorSizeRecord>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

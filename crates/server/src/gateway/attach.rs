@@ -75,6 +75,7 @@ impl VolumeRequest for AttachVolume {
                 gateway_token: manifest.gateway_token,
                 name_salt: manifest.latest_attachment.as_ref().map_or(0, |latest| latest.name_salt),
                 is_single_writer,
+                sector_size: None,
             }),
             Err(VolumeError::TokenMismatch) => Err(Refusal::TokenChanged),
             Err(VolumeError::Attached { holder }) => {

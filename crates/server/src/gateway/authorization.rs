@@ -14,6 +14,7 @@ pub(super) fn get_call_subject(call: &Call) -> (Access, CallSubject) {
             let (name, _) = split_snapshot_name(target);
             (Access::Read, CallSubject::VolumeName(name.to_owned()))
         }
+        Call::AttachFork(request) => (Access::Write, CallSubject::VolumeName(request.name.clone())),
         Call::Attach(AttachRequest { volume, .. }) | Call::RecordSectorSize { volume, .. } => {
             (Access::Attach, CallSubject::VolumeId(*volume))
         }

@@ -6,7 +6,7 @@ use snapdisk_cluster::Cluster;
 const REPORTED_SERVER_COUNT: usize = 8;
 
 /// Different seeds give different members, which spreads the gateways of a failed server.
-pub(super) fn sample_server_addresses(cluster: &Cluster, seed: u64) -> Vec<String> {
+pub(crate) fn sample_server_addresses(cluster: &Cluster, seed: u64) -> Vec<String> {
     let members = cluster.membership.get_members();
     let start = (seed % members.len().max(1) as u64) as usize;
     // Neighbours in the ring share the load of a takeover, and so they may fail together.

@@ -23,7 +23,8 @@ use snapdisk_nbd::ServerHandshake;
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_protocol::encode_message;
 use snapdisk_protocol::gateway::{
-    AttachRequest, Attached, Call, Export as ExportId, Opened, OpenedSnapshot, Refusal, Resolved,
+    AttachForkRequest, AttachRequest, Attached, Call, Export as ExportId, Forked, Opened,
+    OpenedSnapshot, Refusal, Resolved,
 };
 use snapdisk_records::read_manifest;
 use snapdisk_runtime::Task;
@@ -33,9 +34,10 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::admission::CallAdmission;
 use crate::connection::{ConnectionContext, ConnectionError, SocketMonitor};
 use crate::export::{Export, ExportSource};
+use crate::operations::VolumeOperations;
 pub(crate) use attach::AttachVolume;
 use authorization::{authorize_call, authorize_volume_id, get_call_subject, is_relocation_allowed};
-use discovery::sample_server_addresses;
+pub(crate) use discovery::sample_server_addresses;
 use link::{get_progress, serve_link};
 use refusal::{convert_api_error, convert_attachment_error, convert_volume_error};
 pub(crate) use sector_size::RecordSectorSize;
@@ -68,15 +70,21 @@ pub(crate) struct GatewayService {
     context: Arc<ConnectionContext>,
     node: Arc<Node>,
     admission: Arc<CallAdmission>,
+    volumes: Arc<VolumeOperations>,
     link_holds: LinkHolds,
 }
 
 impl GatewayService {
-    pub fn new(context: Arc<ConnectionContext>, admission: Arc<CallAdmission>) -> Self {
+    pub fn new(
+        context: Arc<ConnectionContext>,
+        admission: Arc<CallAdmission>,
+        volumes: Arc<VolumeOperations>,
+    ) -> Self {
         Self {
             node: context.cluster.node.clone(),
             context,
             admission,
+            volumes,
             link_holds: LinkHolds::default(),
         }
     }
@@ -136,6 +144,9 @@ impl GatewayService {
             }
             Call::Attach(request) => {
                 encode_message(&self.attach_volume(grant, peer, request).await)
+            }
+            Call::AttachFork(request) => {
+                encode_message(&Box::pin(self.attach_fork(grant, peer, request)).await)
             }
             Call::Locate(export) => {
                 encode_message(&self.locate_export(export).await.map_err(convert_attachment_error))
@@ -344,6 +355,26 @@ impl GatewayService {
             Err(_) => {}
         }
         result
+    }
+
+    /// Needs the access of a fork, which includes that of an attach.
+    async fn attach_fork(
+        &self,
+        grant: &Grant,
+        peer: &str,
+        request: AttachForkRequest,
+    ) -> Result<Forked, Refusal> {
+        let AttachForkRequest { name, source, attachment, holder, .. } = request.clone();
+        let (source_name, _) = split_snapshot_name(&source);
+        grant.authorize_volume(Access::Read, source_name).map_err(convert_api_error)?;
+        let mut forked = self.volumes.attach_fork(request).await.map_err(convert_api_error)?;
+        if forked.attached.is_some() {
+            let (volume, credential) = (forked.resolved.volume, &grant.name);
+            tracing::info!(%volume, name, source, %attachment, holder, credential, peer, "attached a new fork");
+        }
+        let seed = self.node.runtime.random_u64();
+        forked.resolved.servers = sample_server_addresses(&self.context.cluster, seed);
+        Ok(forked)
     }
 
     async fn route_attach_request(&self, request: AttachRequest) -> Result<Attached, Refusal> {

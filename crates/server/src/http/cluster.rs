@@ -25,6 +25,7 @@ use crate::Server;
 pub fn create_routes() -> OpenApiRouter<Server> {
     OpenApiRouter::new()
         .routes(routes!(get_status))
+        .routes(routes!(sample_addresses))
         .routes(routes!(sample_usage))
         .routes(routes!(get_settings, update_settings))
         .routes(routes!(drain_server))
@@ -33,6 +34,14 @@ pub fn create_routes() -> OpenApiRouter<Server> {
         .routes(routes!(run_gc))
         .routes(routes!(run_check))
         .routes(routes!(run_schedules))
+}
+
+/// List the NBD addresses of some servers
+///
+/// Any valid credential may call it, because gateways find the servers with it. It needs no request to the store.
+#[utoipa::path(get, path = "/v1/addresses", responses((status = 200, body = Vec<String>)))]
+async fn sample_addresses(State(server): State<Server>) -> Json<Vec<String>> {
+    Json(server.sample_addresses())
 }
 
 /// List the cluster's servers

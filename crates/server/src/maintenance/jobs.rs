@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -30,6 +31,7 @@ use crate::distribution::RequestDistributor;
 use crate::edit_router::EditRouter;
 use crate::loss_source::OwnerLossSource;
 
+const MAX_SWEPT_MANIFEST_COUNT: usize = 1000;
 const MAX_VOLUMES_PER_BATCH: usize = 16;
 /// A job of few volumes gets smaller batches, so that all members share it.
 const MIN_BATCH_COUNT: usize = 256;
@@ -276,9 +278,14 @@ impl JobRunner {
             targets.into_iter().map(|target| (target.volume, target.name)).collect();
         let mut pending = BTreeSet::new();
         if name.is_none() && !matches!(job, Job::RunSchedule) {
-            // Only a check reads every tombstone, to find the empty volumes that the index lacks.
-            let should_read_manifest =
-                |id| matches!(job, Job::Check { .. }) && !names.contains_key(&id);
+            // Only a check reads every tombstone, to find the empty volumes that the index lacks. A
+            // collection reads some, to end the drafts whose creators stored no index entry.
+            let read_count = AtomicUsize::new(0);
+            let should_read_manifest = |id| {
+                !names.contains_key(&id)
+                    && (matches!(job, Job::Check { .. })
+                        || read_count.fetch_add(1, Ordering::Relaxed) < MAX_SWEPT_MANIFEST_COUNT)
+            };
             pending = sweep_volumes(&self.maintainer.store, &should_read_manifest).await?;
             pending.retain(|volume| !names.contains_key(volume));
         }

@@ -42,7 +42,7 @@ pub(super) fn find_logs(objects: &[ListedObject]) -> BTreeSet<LogId> {
 }
 
 /// Applies [`find_volumes`] to the whole store. A volume that has only a manifest is included if
-/// `should_read_manifest` selects it and it is ready.
+/// `should_read_manifest` selects it and it is not deleted.
 pub(super) async fn sweep_volumes(
     store: &Store,
     should_read_manifest: &(dyn Fn(VolumeId) -> bool + Sync),
@@ -60,7 +60,7 @@ pub(super) async fn sweep_volumes(
                 (page.objects.iter().filter_map(|object| parse_volume_id(&object.key)))
                     .filter(|&id| id <= last && !volumes.contains(&id) && should_read_manifest(id))
                     .collect();
-            volumes.extend(select_ready_volumes(store, candidates).await?);
+            volumes.extend(select_undeleted_volumes(store, candidates).await?);
             cursor = page.objects.last().map_or(cursor, |object| object.key.clone());
             if !page.is_truncated || parse_volume_id(&cursor).is_some_and(|id| id > last) {
                 return Ok::<_, ObjectError>(volumes);
@@ -70,13 +70,16 @@ pub(super) async fn sweep_volumes(
     Ok(try_join_all((0..RANGE_COUNT).map(sweep_range)).await?.into_iter().flatten().collect())
 }
 
-async fn select_ready_volumes(
+async fn select_undeleted_volumes(
     store: &Store,
     ids: Vec<VolumeId>,
 ) -> Result<Vec<VolumeId>, ObjectError> {
     let select_volume = |id| async move {
         match read_manifest(store, id).await {
-            Ok(manifest) => Ok((manifest.state == VolumeState::Ready).then_some(id)),
+            Ok(manifest) => {
+                Ok(matches!(manifest.state, VolumeState::Ready | VolumeState::Creating)
+                    .then_some(id))
+            }
             // Without an index entry or data, a damaged manifest is presumably a tombstone.
             Err(error) if error.is_damage() => Ok(None),
             Err(error) => Err(error),

@@ -1,5 +1,6 @@
 //! The administration calls on volumes and snapshots.
 
+mod attached_fork;
 mod deletion;
 mod exports;
 mod holds;
@@ -14,17 +15,20 @@ use std::sync::Arc;
 use snapdisk_api::{ApiError, RequestId};
 use snapdisk_catalog::{CreationConfig, Creator, Edit, EditOutcome, UserEdit, edit_named_volume};
 use snapdisk_cluster::{
-    Administration, BucketCopy, Cluster, FailureDetector, Node, SettingsManager, VolumeRouter,
+    Administration, BucketCopy, Cluster, FailureDetector, Node, Placer, SettingsManager,
+    VolumeRouter,
 };
 use snapdisk_format::VolumeId;
 use snapdisk_maintenance::Maintainer;
 
+pub(crate) use self::attached_fork::CreateAttachedFork;
 use crate::edit_router::EditRouter;
 
 /// The calls on one volume and its snapshots. Each works on any server.
 pub struct VolumeOperations {
     node: Arc<Node>,
     volume_router: Arc<VolumeRouter>,
+    placer: Arc<Placer>,
     failure_detector: Arc<FailureDetector>,
     administration: Arc<Administration>,
     cluster_settings: Arc<SettingsManager>,
@@ -46,6 +50,7 @@ impl VolumeOperations {
             creator: Creator::new(node.runtime.clone(), node.store.clone(), config),
             node,
             volume_router: cluster.router.clone(),
+            placer: cluster.placer.clone(),
             failure_detector: cluster.failure_detector.clone(),
             administration: cluster.administration.clone(),
             cluster_settings: cluster.settings.clone(),

@@ -1,6 +1,7 @@
 //! The stalls that a gateway's client sees. It must see no error.
 
 mod clones;
+pub mod forks;
 mod long_outage;
 mod sector_size;
 mod shared_memory;

@@ -212,16 +212,23 @@ impl Workload {
             snapshot: snapshot_name,
             durability: self.random.draw_bool(0.3).then(|| self.draw_durability()),
         };
+        let gateway_outcome = match snapshot.filter(|_| self.random.draw_bool(0.4)) {
+            Some(snapshot) => {
+                self.fork_with_gateway(&name, format!("{}@{}", source.name, snapshot.name)).await
+            }
+            None => None,
+        };
         let source_name = source.name.clone();
         let call = |server: Server, context: RequestContext| async move {
             server.volumes.fork_volume(context, &source_name, request).await
         };
-        let (outcome, codes) = match snapshot {
-            Some(_) => (
+        let (outcome, codes) = match (gateway_outcome, snapshot) {
+            (Some(outcome), _) => (outcome, Vec::new()),
+            (None, Some(_)) => (
                 self.call_idempotent_api(|server| call.clone()(server, id.into())).await,
                 Vec::new(),
             ),
-            None => self.capture_volume(source, key, call).await,
+            (None, None) => self.capture_volume(source, key, call).await,
         };
         match self.accept_snapshot_outcome("fork", source, snapshot, outcome, &codes) {
             Some(info) => {

@@ -1,6 +1,7 @@
 //! The clients and administrators. All that they send and receive goes through one checker.
 
 mod admin;
+mod attached_forks;
 mod bucket_rollback;
 mod capture;
 mod client_partition;

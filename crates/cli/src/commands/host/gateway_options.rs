@@ -44,6 +44,7 @@ impl GatewayOptions {
     ) -> AttachOptions {
         AttachOptions {
             target,
+            fork_of: None,
             socket: None,
             device: None,
             sector_size: None,

@@ -1,6 +1,7 @@
 //! The gateway as an NBD server on a Unix socket.
 
 mod clones;
+mod forks;
 mod memory;
 mod reload;
 mod sandboxes;
