@@ -10,12 +10,8 @@ use std::ffi::c_long;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
 use mimalloc::MiMalloc;
-use procfs::process::Process;
 
-const RSS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-const MIN_PURGE_INTERVAL: Duration = Duration::from_secs(10);
 /// mimalloc ignores a request to purge if its delay is "never", so the delay is a week instead.
 const PURGE_DELAY_MILLISECONDS: c_long = 7 * 24 * 3600 * 1000;
 
@@ -28,10 +24,9 @@ pub fn select_mimalloc() {
     IS_MIMALLOC_SELECTED.store(true, Ordering::Relaxed);
 }
 
-/// Keeps freed memory in the allocator while the RSS is at most `limit_bytes`, since faulting pages
-/// in again delays commits. Above that a thread returns it, since the free ranges that fit no
-/// allocation would otherwise accumulate.
-pub fn retain_freed_memory(limit_bytes: u64) -> Result<()> {
+/// Keeps freed memory in mimalloc until [`purge_freed_memory`], since faulting pages in again delays
+/// commits.
+pub fn retain_freed_memory() {
     // SAFETY: the call stores one integer option.
     unsafe {
         libmimalloc_sys::mi_option_set(
@@ -39,23 +34,12 @@ pub fn retain_freed_memory(limit_bytes: u64) -> Result<()> {
             PURGE_DELAY_MILLISECONDS,
         );
     }
-    let is_above_limit = move || {
-        // If the RSS is unknown, a purge costs only time.
-        let memory = Process::myself().and_then(|process| process.statm());
-        memory.ok().is_none_or(|memory| memory.resident * procfs::page_size() > limit_bytes)
-    };
-    let purge_periodically = move || {
-        loop {
-            if is_above_limit() {
-                // SAFETY: any thread may call it at any time, and it touches only free ranges.
-                unsafe { libmimalloc_sys::mi_arenas_purge() };
-                std::thread::sleep(MIN_PURGE_INTERVAL);
-            }
-            std::thread::sleep(RSS_CHECK_INTERVAL);
-        }
-    };
-    let thread = std::thread::Builder::new().name("purge".to_owned()).spawn(purge_periodically);
-    thread.map(drop).context("cannot start the thread that returns freed memory")
+}
+
+/// Returns mimalloc's free ranges to the kernel.
+pub fn purge_freed_memory() {
+    // SAFETY: any thread may call it at any time, and it touches only free ranges.
+    unsafe { libmimalloc_sys::mi_arenas_purge() };
 }
 
 /// Makes the C library return freed memory periodically, instead of after each burst of payloads,

@@ -56,6 +56,8 @@ pub struct CompactionConfig {
     pub max_task_segment_count: usize,
     /// The block locations that one compaction, or the check of one root, holds at once.
     pub max_listed_block_count: usize,
+    /// The memory for those lists of all compactions, and separately of all checks.
+    pub list_budget_bytes: usize,
     /// The rate at which one server copies live bytes.
     pub bytes_per_second: u64,
     /// Multiplies that rate while none of the server's volumes has a client.
@@ -72,6 +74,7 @@ impl Default for CompactionConfig {
             batch_bytes: 16 << 20,
             max_task_segment_count: 8192,
             max_listed_block_count: 128 << 10,
+            list_budget_bytes: 48 << 20,
             bytes_per_second: 64 << 20,
             idle_rate_factor: 4,
             max_deleted_chain_depth: 4,
@@ -128,8 +131,14 @@ impl Maintainer {
             compaction_bounds: Default::default(),
             fork_index: Default::default(),
             deletions: deletions::DeletionQueue::new(runtime.clone()),
-            compaction_budget: BlockListBudget::new(config.max_listed_block_count),
-            check_budget: BlockListBudget::new(config.max_listed_block_count),
+            compaction_budget: BlockListBudget::new(
+                config.list_budget_bytes,
+                config.max_listed_block_count,
+            ),
+            check_budget: BlockListBudget::new(
+                config.list_budget_bytes,
+                config.max_listed_block_count,
+            ),
             verification_budget: ByteBudget::new(VERIFICATION_BUDGET_BYTES),
             object_cache: object_cache.bypass_caches_with_store(&store),
             runtime,

@@ -9,8 +9,8 @@ use tokio::sync::OwnedSemaphorePermit;
 const MAX_SMALL_COPY_BYTES: u64 = 1 << 20;
 /// Longer than the queue of large copies at the default rate.
 const SMALL_COPY_BURST: Duration = Duration::from_secs(2);
-const LARGE_LIST_BUDGET_BYTES: usize = 32 << 20;
-const SMALL_LIST_BUDGET_BYTES: usize = 16 << 20;
+/// Short lists have this fraction of the budget.
+const SMALL_LIST_BUDGET_DIVISOR: usize = 3;
 const MAX_SMALL_LIST_BYTES: u64 = 2 << 20;
 /// The memory of one entry of a list of blocks, with its share of the pages being walked.
 const LISTED_BLOCK_BYTES: u64 = 100;
@@ -56,10 +56,11 @@ pub(crate) struct BlockListBudget {
 }
 
 impl BlockListBudget {
-    pub fn new(max_block_count: usize) -> Self {
+    pub fn new(capacity_bytes: usize, max_block_count: usize) -> Self {
+        let small_list_bytes = capacity_bytes / SMALL_LIST_BUDGET_DIVISOR;
         Self {
-            large: ByteBudget::new(LARGE_LIST_BUDGET_BYTES),
-            small: ByteBudget::new(SMALL_LIST_BUDGET_BYTES),
+            large: ByteBudget::new(capacity_bytes - small_list_bytes),
+            small: ByteBudget::new(small_list_bytes),
             max_block_count: max_block_count as u64,
         }
     }
@@ -82,7 +83,7 @@ mod tests {
 
     #[test]
     fn short_list_does_not_wait_behind_long_ones() {
-        let budget = BlockListBudget::new(128 << 10);
+        let budget = BlockListBudget::new(48 << 20, 128 << 10);
         let mut long_lists = join_all((0..8).map(|_| budget.reserve_list(u64::MAX)));
         assert!((&mut long_lists).now_or_never().is_none());
         assert!(budget.reserve_list(1000).now_or_never().is_some());

@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::channel::oneshot;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 /// The reserve is this fraction of the capacity, and is additional to it.
 const RESERVE_DIVISOR: u64 = 8;
 /// A tenant can use the reserve while it holds at most this fraction of the capacity.
 const SMALL_SHARE_DIVISOR: u64 = 64;
+/// Under memory pressure, a budget grants only this fraction of its capacity.
+pub const MEMORY_PRESSURE_DIVISOR: u64 = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct TenantId(pub u64);
@@ -36,6 +38,7 @@ pub struct FairPermit {
 struct State {
     capacity_bytes: u64,
     headroom_bytes: u64,
+    has_memory_pressure: bool,
     /// Includes `used_reserve_bytes`.
     used_bytes: u64,
     used_reserve_bytes: u64,
@@ -138,6 +141,28 @@ impl FairBudget {
     pub fn get_held_bytes(&self, tenant: TenantId) -> u64 {
         self.0.lock().get_held_bytes(tenant)
     }
+
+    /// Includes the reserve.
+    pub fn get_used_bytes(&self) -> u64 {
+        self.0.lock().used_bytes
+    }
+
+    /// Excludes the reserve, and does not depend on memory pressure.
+    pub fn get_capacity_bytes(&self) -> u64 {
+        self.0.lock().capacity_bytes
+    }
+
+    pub fn has_memory_pressure(&self) -> bool {
+        self.0.lock().has_memory_pressure
+    }
+
+    /// Under pressure, the capacity and the headroom are divided by [`MEMORY_PRESSURE_DIVISOR`]. An
+    /// unused budget still grants any request, so no request waits for the end of the pressure.
+    pub fn set_memory_pressure(&self, has_memory_pressure: bool) {
+        let mut state = self.0.lock();
+        state.has_memory_pressure = has_memory_pressure;
+        grant_waiters(state);
+    }
 }
 
 impl State {
@@ -149,6 +174,10 @@ impl State {
         if pool == Pool::Capacity {
             let headroom_bytes = if held_bytes == 0 { 0 } else { self.headroom_bytes };
             let used_bytes = self.used_bytes - self.used_reserve_bytes;
+            if self.has_memory_pressure && used_bytes > 0 {
+                let free_bytes = (self.capacity_bytes - headroom_bytes) / MEMORY_PRESSURE_DIVISOR;
+                return used_bytes + length <= free_bytes;
+            }
             return used_bytes + length + headroom_bytes <= self.capacity_bytes;
         }
         let free_bytes = self.capacity_bytes / RESERVE_DIVISOR - self.used_reserve_bytes;
@@ -228,13 +257,17 @@ impl Drop for FairPermit {
             }
             waiter
         });
-        let senders: Vec<_> = std::iter::from_fn(|| state.grant_first_waiter()).collect();
-        // A waker can own a task that holds a permit, so it must run without the lock.
-        drop(state);
-        for sender in senders {
-            // If the waiter is being cancelled, its permit releases the bytes.
-            sender.send(()).ok();
-        }
+        grant_waiters(state);
+    }
+}
+
+fn grant_waiters(mut state: MutexGuard<'_, State>) {
+    let senders: Vec<_> = std::iter::from_fn(|| state.grant_first_waiter()).collect();
+    // A waker can own a task that holds a permit, so it must run without the lock.
+    drop(state);
+    for sender in senders {
+        // If the waiter is being cancelled, its permit releases the bytes.
+        sender.send(()).ok();
     }
 }
 
@@ -309,6 +342,17 @@ mod tests {
         let permits: Vec<Vec<_>> = (0..250).map(fill).collect();
         assert_eq!(permits[0].len(), 768);
         assert!(permits.iter().all(|permits| !permits.is_empty()));
+    }
+
+    #[test]
+    fn memory_pressure_limits_grants_but_admits_one_request_of_any_size() {
+        let budget = FairBudget::new(64);
+        budget.set_memory_pressure(true);
+        drop(budget.try_reserve(FIRST, 64).unwrap());
+        let _permits = [8, 8].map(|length| budget.try_reserve(FIRST, length).unwrap());
+        let request = enqueue_request(&budget, FIRST, 8);
+        budget.set_memory_pressure(false);
+        assert!(request.now_or_never().is_some());
     }
 
     #[test]

@@ -7,6 +7,7 @@ use std::cell::RefCell;
 use std::io;
 use std::ops::Range;
 use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncBufRead, AsyncRead, ReadBuf};
@@ -15,7 +16,11 @@ use crate::ReadHalf;
 
 /// One system call fetches a whole queue of small messages. Longer reads bypass the buffer.
 const BUFFER_BYTES: usize = 132 << 10;
+/// Replaces `BUFFER_BYTES` under memory pressure, since each stalled connection keeps its buffer.
+const SMALL_BUFFER_BYTES: usize = 4 << 10;
 const MAX_SPARE_BUFFER_COUNT: usize = 4;
+
+static HAS_MEMORY_PRESSURE: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     static SPARE_BUFFERS: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
@@ -33,6 +38,11 @@ impl PooledReader {
         Self { inner, buffer: Vec::new(), unread: 0..0 }
     }
 
+    /// Applies to all readers of the process.
+    pub fn set_memory_pressure(has_memory_pressure: bool) {
+        HAS_MEMORY_PRESSURE.store(has_memory_pressure, Ordering::Relaxed);
+    }
+
     pub fn get_buffered_bytes(&self) -> &[u8] {
         &self.buffer[self.unread.clone()]
     }
@@ -42,7 +52,7 @@ impl PooledReader {
             let buffer = std::mem::take(&mut self.buffer);
             self.unread = 0..0;
             SPARE_BUFFERS.with_borrow_mut(|buffers| {
-                if buffers.len() < MAX_SPARE_BUFFER_COUNT {
+                if buffer.len() == BUFFER_BYTES && buffers.len() < MAX_SPARE_BUFFER_COUNT {
                     buffers.push(buffer);
                 }
             });
@@ -50,12 +60,22 @@ impl PooledReader {
     }
 }
 
+fn get_buffer_length() -> usize {
+    if HAS_MEMORY_PRESSURE.load(Ordering::Relaxed) { SMALL_BUFFER_BYTES } else { BUFFER_BYTES }
+}
+
+fn take_buffer() -> Vec<u8> {
+    let length = get_buffer_length();
+    let spare_buffer =
+        SPARE_BUFFERS.with_borrow_mut(|buffers| buffers.pop_if(|it| it.len() == length));
+    spare_buffer.unwrap_or_else(|| vec![0; length])
+}
+
 impl AsyncBufRead for PooledReader {
     fn poll_fill_buf(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<&[u8]>> {
         let this = self.get_mut();
         if this.unread.is_empty() {
-            let spare_buffer = SPARE_BUFFERS.with_borrow_mut(Vec::pop);
-            this.buffer = spare_buffer.unwrap_or_else(|| vec![0; BUFFER_BYTES]);
+            this.buffer = take_buffer();
             let mut output = ReadBuf::new(&mut this.buffer);
             let result = Pin::new(&mut this.inner).poll_read(context, &mut output);
             if let Poll::Ready(Ok(())) = result {
@@ -79,7 +99,7 @@ impl AsyncRead for PooledReader {
         context: &mut Context<'_>,
         output: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if self.unread.is_empty() && output.remaining() >= BUFFER_BYTES {
+        if self.unread.is_empty() && output.remaining() >= get_buffer_length() {
             return Pin::new(&mut self.inner).poll_read(context, output);
         }
         let bytes = ready!(self.as_mut().poll_fill_buf(context))?;

@@ -12,13 +12,10 @@ use snapdisk_format::catalog::{NameRecord, get_name_key};
 use snapdisk_format::envelope::{RECORD_PREFIX_LENGTH, peek_record_length};
 use snapdisk_format::{VolumeId, keys};
 use snapdisk_records::read_record;
-use snapdisk_runtime::ByteBudget;
+use snapdisk_runtime::{FairBudget, FairPermit, TenantId};
 use snapdisk_store::Store;
-use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OnceCell;
 
-/// This many calls start without the two round trips that measure a manifest.
-const UNMEASURED_CALL_COUNT: usize = 32;
-const BUDGET_BYTES: usize = 64 << 20;
 /// The futures, buffers and store requests of a call.
 const CALL_OVERHEAD_BYTES: u32 = 24 << 10;
 /// A page of each of the index's shards.
@@ -35,30 +32,38 @@ pub(crate) enum CallSubject {
 
 pub(crate) struct CallAdmission {
     store: Store,
-    unmeasured_calls: Arc<Semaphore>,
-    budget: ByteBudget,
+    /// Counts calls instead of bytes.
+    unmeasured_calls: FairBudget,
+    pub budget: FairBudget,
     /// The measurements in progress, which calls with one subject share.
     measurements: Mutex<BTreeMap<CallSubject, Weak<OnceCell<u32>>>>,
 }
 
 impl CallAdmission {
-    pub fn new(store: Store) -> Self {
+    pub fn new(store: Store, unmeasured_call_count: usize, budget_bytes: usize) -> Self {
         Self {
             store,
-            unmeasured_calls: Arc::new(Semaphore::new(UNMEASURED_CALL_COUNT)),
-            budget: ByteBudget::new(BUDGET_BYTES),
+            unmeasured_calls: FairBudget::new(unmeasured_call_count),
+            budget: FairBudget::new(budget_bytes),
             measurements: Mutex::default(),
         }
     }
 
     /// The call must keep the result for as long as it keeps a manifest. Cancel-safe.
-    pub async fn admit_call(&self, subject: CallSubject) -> OwnedSemaphorePermit {
-        if let Ok(permit) = self.unmeasured_calls.clone().try_acquire_owned() {
+    pub async fn admit_call(&self, subject: CallSubject) -> FairPermit {
+        if let Some(permit) = self.unmeasured_calls.try_reserve(TenantId::default(), 1) {
             return permit;
         }
         let measure = async || self.measure_subject(&subject).await.unwrap_or(0);
         let subject_bytes = *self.join_measurement(&subject).get_or_init(measure).await;
-        self.budget.reserve(subject_bytes.saturating_add(CALL_OVERHEAD_BYTES)).await
+        self.budget
+            .reserve(TenantId::default(), subject_bytes.saturating_add(CALL_OVERHEAD_BYTES))
+            .await
+    }
+
+    /// Applies only to the unmeasured calls. The caller sets the pressure of `budget`.
+    pub fn set_memory_pressure(&self, has_memory_pressure: bool) {
+        self.unmeasured_calls.set_memory_pressure(has_memory_pressure);
     }
 
     fn join_measurement(&self, subject: &CallSubject) -> Arc<OnceCell<u32>> {

@@ -10,6 +10,8 @@ use snapdisk_volume::EngineConfig;
 use crate::MaintenanceConfig;
 use crate::connection::ConnectionConfig;
 
+pub(crate) const DEFAULT_MEMORY_LIMIT_BYTES: u64 = 2 << 30;
+
 #[derive(Clone, Debug)]
 pub struct ServerConfig {
     /// Identifies the server to operators.
@@ -18,6 +20,9 @@ pub struct ServerConfig {
     pub nbd_address: String,
     /// Names that the server adds to the cluster's revoked credentials when it starts.
     pub revoked_credentials: BTreeSet<String>,
+    /// The RSS that the host enforces with [`crate::Server::set_memory_pressure`]. Change it with
+    /// [`Self::apply_memory_options`].
+    pub memory_limit_bytes: u64,
     pub engine: EngineConfig,
     pub object_cache: ObjectCacheConfig,
     pub store: StoreConfig,
@@ -32,6 +37,7 @@ impl ServerConfig {
             name: name.into(),
             nbd_address: nbd_address.into(),
             revoked_credentials: BTreeSet::new(),
+            memory_limit_bytes: DEFAULT_MEMORY_LIMIT_BYTES,
             engine: EngineConfig::default(),
             object_cache: ObjectCacheConfig::default(),
             store: StoreConfig::default(),

@@ -12,7 +12,6 @@ use snapdisk_protocol::{
 };
 use snapdisk_runtime::{Connection, Listener};
 
-use crate::admission::CallAdmission;
 use crate::connection::{
     ClientService, ConnectionContext, ConnectionError, LinkRequest, SocketMonitor, serve_forwarder,
 };
@@ -39,8 +38,7 @@ impl ConnectionAcceptor {
         volumes: Arc<VolumeOperations>,
     ) -> Arc<Self> {
         let node = context.cluster.node.clone();
-        // Handshakes and the calls of gateways must not wait behind API calls.
-        let admission = Arc::new(CallAdmission::new(node.store.clone()));
+        let admission = context.handshake_admission.clone();
         let clients = ClientService::new(context.clone(), admission.clone(), lister);
         let gateways = GatewayService::new(context.clone(), admission, volumes);
         Arc::new(Self { context, node, clients, gateways })

@@ -17,8 +17,6 @@ use crate::distribution::RequestDistributor;
 /// For all listings of one server. It is below the store client's limit for metadata reads, so that
 /// failure detection and the opening of volumes do not queue behind a listing.
 const MAX_CONCURRENT_READS: usize = 200;
-/// Each holds a page of every shard of the index, which is up to 4 MiB.
-const MAX_CONCURRENT_LISTINGS: usize = 32;
 const VOLUMES_PER_BATCH: usize = 50;
 /// One more than the reads allow, so that a member has work while a response is in transit.
 const CONCURRENT_BATCHES_PER_MEMBER: usize = MAX_CONCURRENT_READS / VOLUMES_PER_BATCH + 1;
@@ -49,11 +47,11 @@ pub struct VolumeLister {
 }
 
 impl VolumeLister {
-    pub(crate) fn new(cluster: &Cluster) -> Self {
+    pub(crate) fn new(cluster: &Cluster, max_listing_count: usize) -> Self {
         Self {
             node: cluster.node.clone(),
             distributor: RequestDistributor::new(cluster),
-            listing_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_LISTINGS)),
+            listing_permits: Arc::new(Semaphore::new(max_listing_count)),
             read_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
         }
     }

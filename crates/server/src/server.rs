@@ -23,6 +23,7 @@ use crate::listener::ConnectionAcceptor;
 use crate::listing::VolumeLister;
 use crate::maintenance::{JobRunner, MaintenanceConfig, MaintenanceService};
 use crate::member_credentials::check_credentials_unused;
+use crate::memory::{MemoryPressure, MemoryState};
 use crate::operations::VolumeOperations;
 use crate::peer::Handlers;
 use crate::statistics::ServerStatistics;
@@ -50,9 +51,10 @@ pub struct Environment {
 pub struct Server(Arc<ServerState>);
 
 pub struct ServerState {
-    connections: Arc<ConnectionContext>,
+    pub(crate) connections: Arc<ConnectionContext>,
     pub(crate) cluster: Cluster,
     pub volumes: Arc<VolumeOperations>,
+    memory: MemoryState,
     pub lister: VolumeLister,
     pub jobs: JobRunner,
     maintenance: Arc<MaintenanceService>,
@@ -112,13 +114,15 @@ impl Server {
             VolumeOperations::new(&cluster, edit_router.clone(), maintainer.clone(), creation);
         let maintenance =
             MaintenanceService::new(&cluster, edit_router.clone(), maintainer, &config.maintenance);
-        let (lister, jobs) = (VolumeLister::new(&cluster), maintenance.jobs.clone());
+        let lister = VolumeLister::new(&cluster, config.connections.max_listing_count);
+        let jobs = maintenance.jobs.clone();
         let server = Self(Arc::new(ServerState {
             connections: Arc::new(ConnectionContext::new(
                 config.connections.clone(),
                 cluster.clone(),
                 registry,
             )),
+            memory: MemoryState::new(&config),
             tasks: Mutex::default(),
             volumes: Arc::new(volumes),
             lister: lister.clone(),
@@ -239,7 +243,13 @@ impl Server {
             engine: engine.get_statistics(),
             replication: self.cluster.node.describe_replication(),
             object_cache: self.cluster.node.object_cache.get_statistics(),
+            memory: self.memory.get_statistics(&self.connections),
         }
+    }
+
+    /// The host calls it to keep the process below [`ServerConfig::memory_limit_bytes`].
+    pub fn set_memory_pressure(&self, pressure: MemoryPressure) {
+        self.memory.set_pressure(&self.connections, pressure);
     }
 
     fn create_usage_sampler(&self) -> UsageSampler {

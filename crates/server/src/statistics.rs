@@ -5,6 +5,7 @@ use snapdisk_blockmap::object_cache::ObjectCacheStatistics;
 use snapdisk_volume::EngineStatistics;
 
 use crate::export::RequestMetrics;
+use crate::memory::MemoryStatistics;
 
 #[derive(Clone, Debug)]
 pub struct ServerStatistics {
@@ -20,4 +21,5 @@ pub struct ServerStatistics {
     pub engine: EngineStatistics,
     pub replication: ServerReplication,
     pub object_cache: ObjectCacheStatistics,
+    pub memory: MemoryStatistics,
 }

@@ -128,6 +128,7 @@ fn draw_server(random: &Random, is_fault_free: bool) -> ServerConfig {
         is_compression_enabled: random.draw_bool(0.3),
         page_slot_bits: random.pick_item(&[1, 2, 3, 8]),
         table_page_entry_count: random.pick_item(&[1, 4, 512]),
+        ..ObjectCacheConfig::default()
     };
     config.store.is_hedging_enabled = random.draw_bool(0.7);
     config.store.rejection_timeout = Some(pick_milliseconds(random, &[0, 3_000]));

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::Durability;
-use snapdisk_runtime::Watch;
+use snapdisk_runtime::{MEMORY_PRESSURE_DIVISOR, Watch};
 use tokio::sync::{Notify, oneshot};
 
 /// A new waiter wakes the write-back tasks of only this fraction of the volumes.
@@ -43,6 +43,8 @@ struct Shared {
 }
 
 struct Classes {
+    /// Without memory pressure.
+    max_capacity: u64,
     capacity: u64,
     /// Until then, the `store` class can use the whole buffer.
     is_replicated_class_enabled: bool,
@@ -134,7 +136,13 @@ impl WriteBuffer {
 
     pub(crate) fn new(capacity: u64) -> Self {
         let (store, replicated) = Default::default();
-        let classes = Classes { capacity, is_replicated_class_enabled: false, store, replicated };
+        let classes = Classes {
+            max_capacity: capacity,
+            capacity,
+            is_replicated_class_enabled: false,
+            store,
+            replicated,
+        };
         let signals = std::array::from_fn(|_| Notify::new());
         Self(Arc::new(Shared {
             classes: Mutex::new(classes),
@@ -145,6 +153,13 @@ impl WriteBuffer {
 
     pub(crate) fn enable_replicated_class(&self) {
         self.0.classes.lock().is_replicated_class_enabled = true;
+    }
+
+    pub(crate) fn set_memory_pressure(&self, has_memory_pressure: bool) {
+        let mut classes = self.0.classes.lock();
+        let divisor = if has_memory_pressure { MEMORY_PRESSURE_DIVISOR } else { 1 };
+        classes.capacity = classes.max_capacity / divisor;
+        self.admit_waiters(classes);
     }
 
     /// Reports whether a request waits for bytes that `volume` holds.
@@ -516,6 +531,16 @@ mod tests {
         };
         let [few, many] = [10, 4000].map(measure_admissions);
         assert!(many < few * 20, "{many:?} with 4,000 waiters, {few:?} with 10");
+    }
+
+    #[test]
+    fn memory_pressure_reduces_the_capacity_until_it_ends() {
+        let buffer = WriteBuffer::new(100);
+        buffer.set_memory_pressure(true);
+        let _permit = buffer.reserve(Store, BULK, 15).ok().unwrap();
+        let mut blocked = buffer.reserve(Store, BULK, 15).err().unwrap();
+        buffer.set_memory_pressure(false);
+        assert!(blocked.try_recv().is_ok());
     }
 
     #[test]

@@ -254,6 +254,11 @@ impl Engine {
         takeover::close_own_log(runtime, store, self.0.log.get_id()).await
     }
 
+    /// Under pressure, the write buffer admits a fraction of its capacity.
+    pub fn set_memory_pressure(&self, has_memory_pressure: bool) {
+        self.0.context.buffer.set_memory_pressure(has_memory_pressure);
+    }
+
     pub fn get_statistics(&self) -> EngineStatistics {
         let Context { buffer, config, counters, .. } = &*self.0.context;
         let log = &self.0.log;

@@ -6,6 +6,12 @@ use std::num::NonZeroU64;
 pub struct ObjectCacheConfig {
     /// The budget of all memory caches, decoded pages included.
     pub memory_cache_bytes: u64,
+    /// For the segments that checkpoints and compaction build and upload.
+    pub segment_budget_bytes: usize,
+    /// For the GETs of reads on the request threads, and separately on the background threads.
+    pub demand_fetch_budget_bytes: usize,
+    /// For the GETs of prefetching, checkpoints, compaction and checks.
+    pub background_fetch_budget_bytes: usize,
     /// The size of the cache file. It has no effect without a disk.
     pub disk_cache_bytes: u64,
     /// A checkpoint starts a new segment once the current one has this length.
@@ -28,6 +34,9 @@ impl Default for ObjectCacheConfig {
     fn default() -> Self {
         Self {
             memory_cache_bytes: 256 << 20,
+            segment_budget_bytes: 128 << 20,
+            demand_fetch_budget_bytes: 64 << 20,
+            background_fetch_budget_bytes: 96 << 20,
             disk_cache_bytes: 8 << 30,
             segment_bytes: 16 << 20,
             is_compression_enabled: true,

@@ -17,9 +17,9 @@ use snapdisk_records::ObjectError;
 use snapdisk_runtime::{FairBudget, FairPermit, Instant, Task};
 use snapdisk_store::StoreError;
 
-use super::ObjectCache;
 use super::disk::DiskCache;
 use super::extent::{Extent, ExtentIndex, get_end, merge_extents};
+use super::{ObjectCache, ObjectCacheConfig};
 
 const MAX_GET_BYTES: u32 = 4 << 20;
 /// A GET includes a gap of up to this length between two needed ranges. Transferring the gap
@@ -29,8 +29,6 @@ pub(super) const MAX_GAP_BYTES: u64 = 32 << 10;
 pub(super) const MIN_GET_WEIGHT: u32 = 256 << 10;
 /// A GET that keeps failing keeps its permit.
 const HEADROOM_BYTES: u32 = MAX_GET_BYTES;
-const DEMAND_BUDGET_BYTES: u32 = 64 << 20;
-pub(super) const BACKGROUND_BUDGET_BYTES: u32 = 96 << 20;
 /// Of the reads of a rejected object, one sends a GET in each such period. The store's client retries
 /// that GET for as long.
 const REJECTION_PROBE_INTERVAL: Duration = Duration::from_secs(3);
@@ -78,23 +76,23 @@ struct FetchGroup {
     demand_budget: FairBudget,
 }
 
-impl Default for Fetcher {
-    fn default() -> Self {
+impl Fetcher {
+    pub(super) fn new(config: &ObjectCacheConfig) -> Self {
+        let create_budget =
+            |capacity_bytes| FairBudget::with_headroom(capacity_bytes, HEADROOM_BYTES);
         Self {
             groups: std::array::from_fn(|_| FetchGroup {
                 pending: Mutex::default(),
-                demand_budget: FairBudget::with_headroom(
-                    DEMAND_BUDGET_BYTES as usize,
-                    HEADROOM_BYTES,
-                ),
+                demand_budget: create_budget(config.demand_fetch_budget_bytes),
             }),
             damage_proofs: DamageProofs::default(),
             rejections: Mutex::default(),
-            background_budget: FairBudget::with_headroom(
-                BACKGROUND_BUDGET_BYTES as usize,
-                HEADROOM_BYTES,
-            ),
+            background_budget: create_budget(config.background_fetch_budget_bytes),
         }
+    }
+
+    pub(super) fn list_budgets(&self) -> [&FairBudget; 3] {
+        [&self.groups[0].demand_budget, &self.groups[1].demand_budget, &self.background_budget]
     }
 }
 

@@ -80,13 +80,17 @@ impl MemoryQueue {
 
     /// Returns the evicted buffers, so that the caller can free them outside its lock.
     fn insert_extent(&mut self, Extent { location, bytes }: Extent) -> Vec<Bytes> {
-        let mut evicted = Vec::new();
         if get_weight(&bytes) > self.capacity_bytes || self.extents.find_extent(location).is_some()
         {
-            return evicted;
+            return Vec::new();
         }
         self.used_bytes += get_weight(&bytes);
         self.extents.push_extent(location, bytes);
+        self.evict_extents()
+    }
+
+    fn evict_extents(&mut self) -> Vec<Bytes> {
+        let mut evicted = Vec::new();
         while self.used_bytes > self.capacity_bytes
             && let Some(oldest) = self.extents.pop_oldest()
         {
@@ -138,6 +142,26 @@ impl MemoryCache {
             segment_extents: MemoryQueue::new(capacities.segment_extents),
             log_extents: MemoryQueue::new(capacities.log_extents),
         }
+    }
+
+    /// The field `capacities` keeps the configured values, from which readahead is planned.
+    pub(super) fn resize(&self, capacities: MemoryCapacities) {
+        self.pages.0.set_capacity(capacities.pages.max(1));
+        self.blocks.0.set_capacity(capacities.blocks.max(1));
+        for (queue, capacity_bytes) in [
+            (&self.segment_extents, capacities.segment_extents),
+            (&self.log_extents, capacities.log_extents),
+        ] {
+            queue.write().capacity_bytes = capacity_bytes;
+            let evicted = queue.write().evict_extents();
+            drop(evicted);
+        }
+    }
+
+    pub(super) fn get_used_bytes(&self) -> u64 {
+        let queues = [&self.segment_extents, &self.log_extents];
+        let extent_bytes: u64 = queues.iter().map(|queue| queue.read().used_bytes).sum();
+        self.pages.0.weight() + self.blocks.0.weight() + extent_bytes
     }
 
     pub(super) fn get_page<P: Page + Send + Sync + 'static>(

@@ -52,10 +52,9 @@ use crate::open_snapshots::OpenSnapshots;
 use crate::read_rate::ReadRate;
 use snapdisk_records::ObjectError;
 
-/// The reserve for the segments that checkpoints and compaction build and upload.
-const LARGE_SEGMENT_RESERVE_BYTES: usize = 96 << 20;
-/// Small segments have their own reserve, so that a snapshot does not queue behind large ones.
-const SMALL_SEGMENT_RESERVE_BYTES: usize = 32 << 20;
+/// Small segments have this fraction of the segments' budget, so that a snapshot does not queue
+/// behind large ones.
+const SMALL_SEGMENT_BUDGET_DIVISOR: usize = 4;
 /// A PUT that keeps failing keeps its segment.
 const LARGE_SEGMENT_HEADROOM_BYTES: u32 = 24 << 20;
 const SMALL_SEGMENT_HEADROOM_BYTES: u32 = 8 << 20;
@@ -133,9 +132,10 @@ impl ObjectCache {
             DiskCache::open(context, config.disk_cache_bytes, capacities)
         });
         let disk = OptionFuture::from(disk).await;
+        let small_segment_bytes = config.segment_budget_bytes / SMALL_SEGMENT_BUDGET_DIVISOR;
         let shared = Shared {
             memory: MemoryCache::new(capacities),
-            fetcher: Fetcher::default(),
+            fetcher: Fetcher::new(&config),
             background_limiter: (config.background_bytes_per_second)
                 .map(|rate| RateLimiter::new(runtime.clone(), rate.get() as f64)),
             is_bandwidth_limit_removed: Watch::default(),
@@ -147,11 +147,11 @@ impl ObjectCache {
                 PREFETCH_HEADROOM_TASK_COUNT,
             ),
             large_segment_reserve: FairBudget::with_headroom(
-                LARGE_SEGMENT_RESERVE_BYTES,
+                config.segment_budget_bytes - small_segment_bytes,
                 LARGE_SEGMENT_HEADROOM_BYTES,
             ),
             small_segment_reserve: FairBudget::with_headroom(
-                SMALL_SEGMENT_RESERVE_BYTES,
+                small_segment_bytes,
                 SMALL_SEGMENT_HEADROOM_BYTES,
             ),
             runtime,
@@ -178,6 +178,23 @@ impl ObjectCache {
 
     pub fn get_statistics(&self) -> ObjectCacheStatistics {
         self.shared.counters.get_statistics()
+    }
+
+    pub fn list_fetch_budgets(&self) -> [&FairBudget; 3] {
+        self.shared.fetcher.list_budgets()
+    }
+
+    pub fn list_segment_budgets(&self) -> [&FairBudget; 2] {
+        [&self.shared.large_segment_reserve, &self.shared.small_segment_reserve]
+    }
+
+    pub fn get_memory_cache_used_bytes(&self) -> u64 {
+        self.shared.memory.get_used_bytes()
+    }
+
+    /// Sets the capacity of the memory caches to `total_bytes`, and evicts what exceeds it.
+    pub fn resize_memory_cache(&self, total_bytes: u64) {
+        self.shared.memory.resize(MemoryCapacities::new(total_bytes, self.shared.disk.is_some()));
     }
 
     /// Returns a view whose reads use only the store and cache nothing, to verify its content.

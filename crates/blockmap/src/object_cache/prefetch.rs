@@ -8,10 +8,7 @@ use snapdisk_format::{Location, keys};
 use snapdisk_runtime::{Instant, TokenBucket};
 
 use super::extent::contains_location;
-use super::fetch::{
-    BACKGROUND_BUDGET_BYTES, FetchKind, MAX_GAP_BYTES, MIN_GET_WEIGHT, get_fetch_weight,
-    plan_request,
-};
+use super::fetch::{FetchKind, MAX_GAP_BYTES, MIN_GET_WEIGHT, get_fetch_weight, plan_request};
 use super::{ObjectCache, WorkMeter};
 
 /// The bytes that speculation may fetch at once and in the long run, over all volumes. A GET counts as at
@@ -20,9 +17,6 @@ use super::{ObjectCache, WorkMeter};
 const SPECULATION_BURST_BYTES: u64 = 2 << 30;
 const SPECULATION_BYTES_PER_SECOND: u64 = 32 << 20;
 const MAX_WORKING_SET_GAP_BYTES: u64 = 4 << 10;
-/// A readahead step that needs more GETs is fragmented: the four steps of a window would exceed
-/// the number of GETs that the background budget keeps in flight.
-const MAX_UNFRAGMENTED_GET_COUNT: usize = (BACKGROUND_BUDGET_BYTES / MIN_GET_WEIGHT / 4) as usize;
 /// The GETs of a fragmented step are extended to at least this length, on average.
 const MIN_FRAGMENTED_GET_BYTES: u32 = 64 << 10;
 /// The GETs of a long stream are extended to at most this length, on average.
@@ -57,6 +51,12 @@ impl SpeculationBudget {
 }
 
 impl ObjectCache {
+    /// A readahead step that needs more GETs is fragmented: the four steps of a window would exceed
+    /// the number of GETs that the background budget keeps in flight.
+    fn get_max_unfragmented_get_count(&self) -> usize {
+        self.shared.config.background_fetch_budget_bytes / MIN_GET_WEIGHT as usize / 4
+    }
+
     /// Fetches the `locations` that are neither cached nor in flight, and waits for those GETs.
     /// Requests start in the order of their first location. Errors are left to a later read.
     pub(crate) async fn prefetch_locations(&self, locations: &[Location], kind: PrefetchKind) {
@@ -86,7 +86,10 @@ impl ObjectCache {
             .filter(|_| matches!(kind, PrefetchKind::Requested | PrefetchKind::Neighborhood));
         for (planned_extent, group) in requests {
             if let Some(disk) = pacing_disk
-                && disk.wait_for_queue_space(BACKGROUND_BUDGET_BYTES.into()).await.is_err()
+                && disk
+                    .wait_for_queue_space(shared.config.background_fetch_budget_bytes as u64)
+                    .await
+                    .is_err()
             {
                 shared.runtime.mark_coverage("prefetch_pacing_timed_out");
                 pacing_disk = None;
@@ -136,8 +139,11 @@ impl ObjectCache {
     /// The result is random. Otherwise the extensions of all segments would run out in the same
     /// step, and that burst would evict the window from memory.
     fn choose_extension(&self, length: u32, get_count: usize, expected_step_count: u64) -> u32 {
-        let min_length =
-            if get_count > MAX_UNFRAGMENTED_GET_COUNT { MIN_FRAGMENTED_GET_BYTES } else { 0 };
+        let min_length = if get_count > self.get_max_unfragmented_get_count() {
+            MIN_FRAGMENTED_GET_BYTES
+        } else {
+            0
+        };
         let expected_length = u64::from(length).saturating_mul(expected_step_count);
         let mean_length = expected_length.clamp(min_length.into(), MAX_EXTENDED_GET_BYTES.into());
         let mean_extension = mean_length.saturating_sub(length.into());

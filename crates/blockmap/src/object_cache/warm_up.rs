@@ -11,7 +11,6 @@ use futures::{StreamExt, stream};
 use snapdisk_format::{Location, ObjectId, SegmentId, VolumeId};
 
 use super::extent::{Extent, get_end};
-use super::fetch::BACKGROUND_BUDGET_BYTES;
 use super::{ObjectCache, PrefetchKind};
 
 /// One volume's warm-up is also limited to this fraction of the largest cache.
@@ -151,7 +150,9 @@ impl ObjectCache {
         self.cache_extent(Extent { location: piece, bytes });
         self.pace_transfer(piece.length).await;
         if let Some(disk) = &self.shared.disk {
-            disk.wait_for_queue_space(BACKGROUND_BUDGET_BYTES.into()).await.ok();
+            disk.wait_for_queue_space(self.shared.config.background_fetch_budget_bytes as u64)
+                .await
+                .ok();
         }
     }
 }

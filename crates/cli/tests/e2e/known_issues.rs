@@ -2,5 +2,4 @@
 //! expects the panic that only the symptom of its bug causes.
 
 mod abandoned_writes;
-mod memory;
 mod replica_rollback;

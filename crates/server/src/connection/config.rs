@@ -16,6 +16,16 @@ pub struct ConnectionConfig {
     pub read_budget_bytes: usize,
     /// The data of forwarded reads, and separately that of forwarded writes.
     pub forwarding_budget_bytes: usize,
+    /// Requests without data that this server executes, and separately those that it forwards.
+    pub request_budget_bytes: usize,
+    /// The manifests of API calls, and separately those of handshakes.
+    pub call_budget_bytes: usize,
+    /// This many further calls start without the two round trips that measure a manifest.
+    pub unmeasured_call_count: usize,
+    /// The API's responses that their clients have not yet received.
+    pub response_budget_bytes: usize,
+    /// Each listing holds a page of every shard of the index, which is up to 4 MiB.
+    pub max_listing_count: usize,
     /// A client is assumed to wait at least this long before it gives up on a write and resends it
     /// without closing the connection. It also bounds the time for which a client that stops
     /// sending a payload, or reading its replies, can keep memory that others wait for.
@@ -48,6 +58,11 @@ impl Default for ConnectionConfig {
             payload_timeout: Duration::from_secs(10),
             read_budget_bytes: 128 << 20,
             forwarding_budget_bytes: 64 << 20,
+            request_budget_bytes: 32 << 20,
+            call_budget_bytes: 64 << 20,
+            unmeasured_call_count: 32,
+            response_budget_bytes: 128 << 20,
+            max_listing_count: 32,
             stall_limit: Duration::from_secs(2),
             heartbeat_interval: Duration::from_millis(250),
             skip_overwrite_waits: false,

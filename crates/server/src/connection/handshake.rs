@@ -12,6 +12,7 @@ use snapdisk_format::manifest::Manifest;
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_nbd::{ExportInfo, ServerHandshake};
 use snapdisk_records::{Versioned, read_manifest};
+use snapdisk_runtime::FairPermit;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::backend::Backend;
@@ -300,11 +301,7 @@ impl ClientService {
     }
 
     /// Authorizes an option that reads the manifest of `volume`, and reserves the memory for that.
-    async fn admit_option(
-        &self,
-        grant: &Grant,
-        volume: &str,
-    ) -> Result<OwnedSemaphorePermit, ApiError> {
+    async fn admit_option(&self, grant: &Grant, volume: &str) -> Result<FairPermit, ApiError> {
         grant.authorize_volume(Access::Read, volume)?;
         let subject = CallSubject::VolumeName(volume.to_owned());
         Ok(Box::pin(self.admission.admit_call(subject)).await)

@@ -36,7 +36,7 @@ impl SharedBudgets {
             exports,
             forwarded_reads: create_data_budget(),
             forwarded_writes: create_data_budget(),
-            forwarded_requests: create_request_budget(),
+            forwarded_requests: create_request_budget(config.request_budget_bytes),
         }
     }
 
@@ -61,6 +61,10 @@ impl SharedBudgets {
         Reservation::UntilReply(connection_budget.reserve(budget, volume, byte_count).await)
     }
 
+    pub fn list_forwarding_budgets(&self) -> [&FairBudget; 3] {
+        [&self.forwarded_reads, &self.forwarded_writes, &self.forwarded_requests]
+    }
+
     pub fn is_read_memory_contended(&self) -> bool {
         self.exports.is_read_budget_exhausted() || self.forwarded_reads.is_exhausted()
     }
@@ -68,6 +72,7 @@ impl SharedBudgets {
     pub fn is_write_memory_contended(&self) -> bool {
         let engine = self.node.get_latest_engine().get_statistics();
         self.forwarded_writes.is_exhausted()
+            || self.forwarded_writes.has_memory_pressure()
             || engine.write_buffer_used_bytes > engine.write_buffer_capacity_bytes / 2
     }
 }

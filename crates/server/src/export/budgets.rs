@@ -12,8 +12,6 @@ const OWN_BUDGET_BYTES: usize = 128 << 10;
 const QUERY_OVERHEAD_BYTES: u32 = 24 << 10;
 /// The task of any other request.
 pub(crate) const REQUEST_OVERHEAD_BYTES: u32 = 4 << 10;
-/// The capacity of a server's budget for requests without data.
-const REQUEST_BUDGET_BYTES: usize = 32 << 20;
 /// One request of each of 2,048 volumes.
 const REQUEST_HEADROOM_BYTES: u32 = 8 << 20;
 pub(super) const MAX_QUERY_BYTES: u32 = MAX_PAYLOAD_BYTES + QUERY_OVERHEAD_BYTES;
@@ -21,8 +19,8 @@ const BYTES_PER_MAP_ENTRY: u32 = 64;
 /// A query of the block map proceeds in steps of at most 256 MiB.
 const MAX_MAP_ENTRY_COUNT: u32 = 64 << 10;
 
-pub(crate) fn create_request_budget() -> FairBudget {
-    FairBudget::with_headroom(REQUEST_BUDGET_BYTES, REQUEST_HEADROOM_BYTES)
+pub(crate) fn create_request_budget(capacity_bytes: usize) -> FairBudget {
+    FairBudget::with_headroom(capacity_bytes, REQUEST_HEADROOM_BYTES)
 }
 
 pub(super) fn estimate_query_memory(Query { kind, length, .. }: Query) -> u32 {
@@ -57,7 +55,8 @@ impl ConnectionBudget {
     }
 
     /// Takes `byte_count` from this budget or from the share of `volume` in `shared_budget`,
-    /// whichever has it first. Cancel-safe.
+    /// whichever has it first. Under memory pressure it uses only `shared_budget`, since the sum of
+    /// all connections' budgets is large. Cancel-safe.
     pub async fn reserve(
         &self,
         shared_budget: &FairBudget,
@@ -66,7 +65,11 @@ impl ConnectionBudget {
     ) -> FairPermit {
         let tenant = TenantId(volume.0);
         let available = shared_budget.try_reserve(tenant, byte_count);
-        match available.or_else(|| self.0.try_reserve(tenant, byte_count)) {
+        let try_reserve_own = || match shared_budget.has_memory_pressure() {
+            true => None,
+            false => self.0.try_reserve(tenant, byte_count),
+        };
+        match available.or_else(try_reserve_own) {
             Some(permit) => permit,
             // Boxed, since the admission of every request contains this future.
             None => Box::pin(self.wait_for_memory(shared_budget, tenant, byte_count)).await,
@@ -79,9 +82,11 @@ impl ConnectionBudget {
         tenant: TenantId,
         byte_count: u32,
     ) -> FairPermit {
+        let may_use_own =
+            byte_count as usize <= OWN_BUDGET_BYTES && !shared_budget.has_memory_pressure();
         tokio::select! {
             biased;
-            permit = self.0.reserve(tenant, byte_count), if byte_count as usize <= OWN_BUDGET_BYTES => permit,
+            permit = self.0.reserve(tenant, byte_count), if may_use_own => permit,
             permit = shared_budget.reserve(tenant, byte_count) => permit,
         }
     }

@@ -38,21 +38,21 @@ pub(crate) const MAX_INLINE_READ_BYTES: u32 = 64 << 10;
 pub(crate) struct ExportResources {
     runtime: Runtime,
     /// For queries, until their replies have been sent.
-    read_budget: FairBudget,
+    pub read_budget: FairBudget,
     /// For flushes and writes of zeros, which must not wait behind reads, and throttled queries.
-    request_budget: FairBudget,
+    pub request_budget: FairBudget,
     query_gate: QueryGate,
     pub metrics: RequestMetrics,
     pub meters: VolumeMeters,
 }
 
 impl ExportResources {
-    pub fn new(runtime: Runtime, read_budget_bytes: usize) -> Self {
+    pub fn new(runtime: Runtime, read_budget_bytes: usize, request_budget_bytes: usize) -> Self {
         Self {
             query_gate: QueryGate::new(runtime.clone()),
             runtime,
             read_budget: FairBudget::with_headroom(read_budget_bytes, MAX_QUERY_BYTES),
-            request_budget: create_request_budget(),
+            request_budget: create_request_budget(request_budget_bytes),
             metrics: RequestMetrics::default(),
             meters: VolumeMeters::default(),
         }

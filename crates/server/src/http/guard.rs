@@ -18,8 +18,9 @@ use snapdisk_api::{
     ApiError, CreateVolumeRequest, ErrorCode, Grant, IDEMPOTENCY_KEY_HEADER, RequestId,
 };
 use snapdisk_runtime::system::create_runtime;
+use snapdisk_runtime::{FairBudget, FairPermit, TenantId};
 use snapdisk_security::ServerCredentials;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -33,15 +34,13 @@ use crate::yield_gate::YieldGate;
 const MAX_BODY_BYTES: usize = 16 << 10;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_REQUESTS_IN_FLIGHT: usize = 8192;
-/// For the responses that their clients have not yet received.
-const RESPONSE_BUDGET_BYTES: u32 = 128 << 20;
 /// A response of up to this length counts as a buffer of its connection.
 const MAX_UNRESERVED_RESPONSE_BYTES: u64 = 32 << 10;
 
 /// Keeps the reservation of a response's body until it has been sent.
 struct ReservedBody {
     bytes: Bytes,
-    _permit: OwnedSemaphorePermit,
+    _permit: FairPermit,
 }
 
 impl AsRef<[u8]> for ReservedBody {
@@ -54,8 +53,8 @@ pub struct Guard {
     credentials: Option<Arc<ServerCredentials>>,
     is_loopback: bool,
     requests: Arc<Semaphore>,
-    response_budget: Arc<Semaphore>,
-    admission: CallAdmission,
+    response_budget: FairBudget,
+    admission: Arc<CallAdmission>,
     /// Keeps a burst of calls from delaying commits on the processor.
     gate: YieldGate,
 }
@@ -64,7 +63,8 @@ impl Guard {
     pub fn new(
         credentials: Option<Arc<ServerCredentials>>,
         is_loopback: bool,
-        admission: CallAdmission,
+        admission: Arc<CallAdmission>,
+        response_budget: FairBudget,
     ) -> Self {
         Self {
             credentials,
@@ -72,7 +72,7 @@ impl Guard {
             admission,
             gate: YieldGate::new(create_runtime()),
             requests: Arc::new(Semaphore::new(MAX_REQUESTS_IN_FLIGHT)),
-            response_budget: Arc::new(Semaphore::new(RESPONSE_BUDGET_BYTES as usize)),
+            response_budget,
         }
     }
 
@@ -82,11 +82,15 @@ impl Guard {
         if length <= MAX_UNRESERVED_RESPONSE_BYTES {
             return Ok(response);
         }
-        let permit_count = length.min(RESPONSE_BUDGET_BYTES.into()) as u32;
-        let _permit = self.response_budget.clone().try_acquire_many_owned(permit_count).map_err(|_| {
-            let message = format!("unsent responses have reached the server's limit of {RESPONSE_BUDGET_BYTES} bytes");
-            ApiError::new(ErrorCode::Unavailable, message)
-        })?;
+        let limit_bytes = self.response_budget.get_capacity_bytes();
+        let byte_count = length.min(limit_bytes) as u32;
+        let _permit =
+            self.response_budget.try_reserve(TenantId::default(), byte_count).ok_or_else(|| {
+                let message = format!(
+                    "unsent responses have reached the server's limit of {limit_bytes} bytes"
+                );
+                ApiError::new(ErrorCode::Unavailable, message)
+            })?;
         let (parts, body) = response.into_parts();
         let bytes = to_bytes(body, usize::MAX).await;
         let bytes = bytes.map_err(|error| ApiError::new(ErrorCode::Internal, error.to_string()))?;
@@ -238,13 +242,20 @@ mod tests {
     use crate::http::attempt::Attempt;
     use crate::http::clock::ServerClock;
 
-    #[tokio::test]
-    async fn unsent_responses_are_bounded() {
+    const RESPONSE_BUDGET_BYTES: usize = 128 << 20;
+
+    fn create_guard() -> Arc<Guard> {
         let store =
             Store::new(create_runtime(), Arc::new(MemoryStore::new()), StoreConfig::default());
-        let guard = Arc::new(Guard::new(None, false, CallAdmission::new(store)));
+        let admission = Arc::new(CallAdmission::new(store, 32, 64 << 20));
+        Arc::new(Guard::new(None, false, admission, FairBudget::new(RESPONSE_BUDGET_BYTES)))
+    }
+
+    #[tokio::test]
+    async fn unsent_responses_are_bounded() {
+        let guard = create_guard();
         let router = Router::new()
-            .route("/large", get(async || vec![0_u8; RESPONSE_BUDGET_BYTES as usize / 2]))
+            .route("/large", get(async || vec![0_u8; RESPONSE_BUDGET_BYTES / 2]))
             .route("/small", get(async || "ok"))
             .layer(middleware::from_fn_with_state(guard, admit_request));
         let service = TowerToHyperService::new(router);
@@ -263,9 +274,7 @@ mod tests {
 
     #[tokio::test]
     async fn request_age_includes_the_wait_for_admission() {
-        let store =
-            Store::new(create_runtime(), Arc::new(MemoryStore::new()), StoreConfig::default());
-        let guard = Arc::new(Guard::new(None, false, CallAdmission::new(store)));
+        let guard = create_guard();
         let admit_call = || {
             // An invalid name needs no store request, and takes the smallest reservation.
             let subject = CallSubject::VolumeName(String::new());

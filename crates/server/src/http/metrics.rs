@@ -1,5 +1,6 @@
 //! `/metrics`: the statistics of all layers, read at each scrape.
 
+mod memory;
 mod replication;
 mod stages;
 
@@ -69,6 +70,7 @@ impl Collector for StatisticsCollector {
         write_counters(&mut writer, &statistics)?;
         write_storage_counters(&mut writer, &statistics)?;
         replication::write_metrics(&mut writer, &statistics.replication)?;
+        memory::write_metrics(&mut writer, &statistics.memory)?;
         stages::write_metrics(&mut writer)?;
         write_store_counters(&mut writer, &self.store)?;
         let help = "Time that a flush or FUA write waited for durability";

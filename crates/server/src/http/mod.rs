@@ -33,7 +33,6 @@ use utoipa::openapi::{Content, ObjectBuilder, Ref, ResponseBuilder, Type};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::Server;
-use crate::admission::CallAdmission;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -52,8 +51,10 @@ pub async fn serve_api(
     listener: TcpListener,
 ) -> io::Result<()> {
     let is_loopback = listener.local_addr()?.ip().is_loopback();
-    let admission = CallAdmission::new(server.cluster.node.store.clone());
-    let guard = Arc::new(guard::Guard::new(credentials.clone(), is_loopback, admission));
+    let admission = server.connections.api_admission.clone();
+    let response_budget = server.connections.response_budget.clone();
+    let guard =
+        Arc::new(guard::Guard::new(credentials.clone(), is_loopback, admission, response_budget));
     let registry = metrics::create_registry(server.clone(), store);
     let runtime = &server.cluster.node.runtime;
     let _sampler = runtime.spawn(metrics::sample_scheduling_delay(runtime.clone()));

@@ -1,6 +1,7 @@
 //! `snapdisk server`.
 
 mod copy_positions;
+mod memory_monitor;
 mod revocations;
 mod settings;
 mod state_file;
@@ -27,9 +28,9 @@ use snapdisk_store::{Store, StoreConfig, connect_shards, has_key_write_limit, op
 use tokio::net::TcpSocket;
 
 use self::copy_positions::{follow_copy_position, load_copy_positions, save_copy_position};
+use self::memory_monitor::MemoryMonitor;
 use self::revocations::RevocationFile;
 use self::settings::Settings;
-use crate::allocator::retain_freed_memory;
 use crate::client::ClientOptions;
 use crate::process::{
     TerminationSignals, bind_socket, extend_start_timeout, notify_ready, raise_file_limit,
@@ -75,7 +76,7 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
     if let Some(credentials) = &credentials {
         credentials.check_not_self_revocation(&config.revoked_credentials)?;
     }
-    retain_freed_memory(config.engine.write_buffer_bytes + config.object_cache.memory_cache_bytes)?;
+    let memory_monitor = MemoryMonitor::new(&config)?;
     let disk = open_cache(&settings, &config)?;
     let replica_file = open_replica_file(&settings)?;
     let (name, nbd_address) = (config.name.clone(), config.nbd_address.clone());
@@ -125,6 +126,7 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
     };
     // This can wait for the store, and for the leases of earlier servers.
     let server = extend_start_timeout(Server::start(config, environment)).await?;
+    memory_monitor.start_thread(server.clone())?;
     let revocation_task =
         revocation_file.clone().map(|file| runtime.spawn(file.follow_changes(server.clone())));
     let mut signals = TerminationSignals::install()?;

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::de::value::StrDeserializer;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::validate_name;
-use snapdisk_server::ServerConfig;
+use snapdisk_server::{MemoryOptions, ServerConfig};
 use snapdisk_store::{Addressing, S3Config, parse_locations};
 use snapdisk_volume::{CommitMode, ConfirmationMode};
 
@@ -73,10 +73,13 @@ pub struct Settings {
     /// The same for servers that can fail together; a replica set spans three [default: HOSTNAME]
     #[arg(long, value_name = "NAME")]
     pub failure_domain: Option<String>,
-    /// The memory for cached blocks and maps [default: 256MiB]
+    /// The most memory that the server uses, at least 512MiB; all its budgets follow from it [default: 2GiB]
+    #[arg(long, value_name = "SIZE")]
+    pub memory_limit: Option<Size>,
+    /// The memory for cached blocks and maps [default: Follows from --memory-limit: 256MiB of 2GiB]
     #[arg(long, value_name = "SIZE")]
     pub memory_cache: Option<Size>,
-    /// The memory for writes that are not yet in the store [default: 256MiB]
+    /// The memory for writes that are not yet in the store [default: Follows from --memory-limit: 256MiB of 2GiB]
     #[arg(long, value_name = "SIZE")]
     pub write_buffer: Option<Size>,
     /// For a new cluster (later, use `settings set`): the time between the scheduled snapshots of a
@@ -133,7 +136,7 @@ pub struct Settings {
     /// pause can stop the clocks of a whole replica set [default: false]
     #[arg(long, value_name = "BOOL", help_heading = "Tuning")]
     pub skip_overwrite_waits: Option<bool>,
-    /// The limit on NBD, gateway and forwarded connections [default: 4096]
+    /// The limit on NBD, gateway and forwarded connections [default: Follows from --memory-limit, up to 4096]
     #[arg(long, value_name = "COUNT", help_heading = "Tuning")]
     pub max_connections: Option<usize>,
     /// The log entries that may await the store at once [default: 16]
@@ -282,30 +285,34 @@ impl Settings {
     }
 
     fn apply_sizes(&self, config: &mut ServerConfig) -> Result<()> {
-        let ServerConfig { engine, object_cache, connections, .. } = config;
-        let set_size = |flag, value, range, target: &mut u64| {
-            check_range(flag, value, range).map(|size| size.inspect(|Size(bytes)| *target = *bytes))
+        let check_size = |flag, value, range| {
+            check_range(flag, value, range).map(|it| it.map(|Size(bytes)| bytes))
         };
-        set_size(
-            "write-buffer",
-            self.write_buffer,
-            Size(1 << 20)..=MAX_MEMORY,
-            &mut engine.write_buffer_bytes,
-        )?;
-        set_size(
-            "memory-cache",
-            self.memory_cache,
-            Size(0)..=MAX_MEMORY,
-            &mut object_cache.memory_cache_bytes,
-        )?;
-        set_size(
-            "disk-cache",
-            self.disk_cache,
-            Size(0)..=Size(1 << 46),
-            &mut object_cache.disk_cache_bytes,
-        )?;
-        if let Some(count) = check_range("max-connections", self.max_connections, 1..=1 << 20)? {
-            connections.max_connection_count = count;
+        config.apply_memory_options(MemoryOptions {
+            limit_bytes: check_size(
+                "memory-limit",
+                self.memory_limit,
+                Size(512 << 20)..=Size(1 << 42),
+            )?,
+            write_buffer_bytes: check_size(
+                "write-buffer",
+                self.write_buffer,
+                Size(1 << 20)..=MAX_MEMORY,
+            )?,
+            memory_cache_bytes: check_size(
+                "memory-cache",
+                self.memory_cache,
+                Size(0)..=MAX_MEMORY,
+            )?,
+            max_connection_count: check_range(
+                "max-connections",
+                self.max_connections,
+                1..=1 << 20,
+            )?,
+        })?;
+        let ServerConfig { engine, object_cache, .. } = config;
+        if let Some(bytes) = check_size("disk-cache", self.disk_cache, Size(0)..=Size(1 << 46))? {
+            object_cache.disk_cache_bytes = bytes;
         }
         if let Some(count) = check_range("log-window", self.log_window, 1..=64)? {
             engine.max_log_entries_in_flight = count;

@@ -30,6 +30,8 @@ fn errors_name_the_key_and_the_value() {
         ("write_bufer = '1G'", "unknown field `write_bufer`"),
         ("write_buffer = 'much'", "\"much\" is not a size"),
         ("write_buffer = 256", "--write-buffer is 256 B"),
+        ("memory_limit = '100M'", "--memory-limit is 100.0 MiB; expected 512.0 MiB"),
+        ("memory_limit = '1G'\nmemory_cache = '1G'", "--memory-limit is 1024 MiB, but"),
         ("lease_duration = '0s'", "--lease-duration is 0ns"),
         ("lease_duration = '2m'", "--lease-duration is 120s"),
         ("snapshot_interval = '500ms'", "--snapshot-interval is 500ms"),
