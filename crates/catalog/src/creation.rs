@@ -18,6 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{OptionFuture, try_join, try_join_all};
 use parking_lot::Mutex;
+use snapdisk_format::Feature;
 use snapdisk_format::catalog::{IndexEntry, NameRecord, Pin, get_name_key};
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{ForkOrigin, Manifest, Snapshot, SnapshotKind, VolumeState};
@@ -351,6 +352,7 @@ impl Creator {
             request_ids: free_name.request_ids.clone(),
             refused_request_ids: free_name.refused_request_ids.clone(),
             predecessor: free_name.predecessor,
+            has_child_entries: self.store.is_feature_active(Feature::ChildEntries),
             ..Manifest::new(id, name, VolumeState::Creating)
         }
     }
@@ -534,7 +536,9 @@ impl Creator {
 
 /// Creates those objects of `pin` that do not exist.
 pub async fn write_pin(store: &Store, pin: Pin) -> Result<(), ObjectError> {
-    let keys = [pin.get_key(), pin.get_copy_key()];
+    let mut keys = Vec::from([pin.get_key(), pin.get_copy_key()]);
+    // The read of a parent with `has_child_entries` has activated the feature.
+    keys.extend(store.is_feature_active(Feature::ChildEntries).then(|| pin.get_child_entry_key()));
     try_join_all(keys.iter().map(|key| store.create_immutable(key, Bytes::new()))).await?;
     Ok(())
 }

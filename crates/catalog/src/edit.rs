@@ -4,7 +4,9 @@
 //! state a fact that stays true or a goal that is reached once.
 
 use serde::{Deserialize, Serialize};
-use snapdisk_format::manifest::{Manifest, Schedule, Snapshot, SnapshotKind, VolumeState};
+use snapdisk_format::manifest::{
+    CompactionBound, Manifest, Schedule, Snapshot, SnapshotKind, VolumeState,
+};
 use snapdisk_format::{ExportToken, SnapshotId};
 use snapdisk_model::{CatalogError, RequestId, validate_name};
 use snapdisk_records::attempt_snapshot_copy;
@@ -49,6 +51,8 @@ pub enum Edit {
     ReleaseOrigin,
     /// Makes the owner save its writes to the root and advance the watermark.
     Checkpoint,
+    /// The sender is about to compact the segments within this bound.
+    SetCompactionBound(CompactionBound),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -194,6 +198,7 @@ impl Edit {
                 manifest.state = VolumeState::Tombstone;
             }
             Edit::DropUnknownRoots | Edit::Checkpoint => {}
+            &Edit::SetCompactionBound(bound) => manifest.compaction_bound = Some(bound),
             _ if !is_ready => return Err(create_missing_volume_error(&manifest.name)),
             Edit::CreateForkSource => {
                 return create_fork_source(runtime, manifest, max_count).map(Some);

@@ -30,6 +30,11 @@ const MIN_OVERDUE_SECONDS: u64 = 600;
 /// steps back. With 1, two servers whose clocks disagree would take snapshots alternately.
 const RECENT_SNAPSHOT_COUNT: usize = 2;
 
+/// The snapshot of an idle volume waits for an expiry for at most this fraction of the interval.
+const EXPIRY_WAIT_DIVISOR: u64 = 64;
+/// The store's `Date`, which must also reach the retention, is rounded down and may lag.
+const EXPIRY_MARGIN_SECONDS: u64 = 2;
+
 /// Reserves capacity for manual and retired snapshots.
 const MAX_RETAINED_COUNT: u64 = MAX_SNAPSHOT_COUNT as u64 / 2;
 
@@ -74,6 +79,25 @@ impl<'a> ScheduleState<'a> {
             && self
                 .iterate_recent()
                 .all(|snapshot| self.get_age_in_periods(snapshot.created_at_unix_seconds) > 0)
+    }
+
+    /// Returns the next time, in Unix seconds, at which a snapshot is due or may expire. A snapshot
+    /// waits for an expiry that follows it closely, so that one commit has both.
+    pub fn find_next_run_time(&self) -> u64 {
+        let Schedule { interval_seconds, retention_seconds } = self.schedule;
+        let get_period_start = |unix_seconds, period_count: u64| {
+            let period = self.get_period(unix_seconds).saturating_add(period_count);
+            period.saturating_mul(interval_seconds).saturating_add(self.get_offset_seconds())
+        };
+        let expiry_times = self.iterate_scheduled().map(|snapshot| {
+            let created_at = snapshot.created_at_unix_seconds;
+            (created_at.saturating_add(retention_seconds).saturating_add(EXPIRY_MARGIN_SECONDS))
+                .max(get_period_start(created_at, get_retained_count(self.schedule)))
+        });
+        let due_time = get_period_start(self.unix_seconds, 1);
+        let latest_time = due_time.saturating_add(interval_seconds / EXPIRY_WAIT_DIVISOR);
+        let expiry_time = expiry_times.filter(|&time| time > self.unix_seconds).min();
+        expiry_time.filter(|&time| time <= latest_time).unwrap_or(due_time)
     }
 
     pub fn is_snapshot_overdue(&self) -> bool {
@@ -149,9 +173,11 @@ impl<'a> ScheduleState<'a> {
     }
 
     fn get_period(&self, unix_seconds: u64) -> u64 {
-        let interval = self.schedule.interval_seconds;
-        let offset = self.manifest.id.0 % interval.div_ceil(SPREAD_DIVISOR);
-        unix_seconds.saturating_sub(offset) / interval
+        unix_seconds.saturating_sub(self.get_offset_seconds()) / self.schedule.interval_seconds
+    }
+
+    fn get_offset_seconds(&self) -> u64 {
+        self.manifest.id.0 % self.schedule.interval_seconds.div_ceil(SPREAD_DIVISOR)
     }
 }
 

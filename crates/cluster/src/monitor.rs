@@ -16,6 +16,9 @@ use crate::membership::{MONITOR_COUNT, Membership, add_member, iterate_ring};
 use crate::node::Node;
 use crate::placement::recovery::Recovery;
 
+/// A larger fleet lists its members proportionally less often, so the number of entries that each
+/// server reads in a second does not grow with it.
+const MEMBERS_PER_REFRESH_INTERVAL: f64 = 200.0;
 /// Bounds the logs that one server polls when many members are unreachable.
 const MAX_POLLED_COUNT: usize = 16;
 /// Bounds the recoveries that one server coordinates when many members die at once.
@@ -69,7 +72,8 @@ impl MemberMonitor {
         loop {
             let failure_count = self.update_monitors(&mut monitors);
             let failure = self.failures.wait_until(|failures| failures.len() != failure_count);
-            let interval = self.node.config.member_refresh_interval;
+            let factor = self.membership.get_members().len() as f64 / MEMBERS_PER_REFRESH_INTERVAL;
+            let interval = self.node.config.member_refresh_interval.mul_f64(factor.max(1.0));
             if self.node.runtime.timeout(interval, failure).await.is_err()
                 && let Err(error) = self.refresh_own_membership().await
             {

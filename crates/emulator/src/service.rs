@@ -22,6 +22,7 @@ use s3s::validation::NameValidation;
 use s3s::{Body, HttpError, HttpRequest, HttpResponse};
 use serde::Serialize;
 use snapdisk_runtime::system::create_precise_runtime;
+use snapdisk_store::StoreBackend;
 use tokio::net::{TcpListener, TcpStream};
 
 use self::backend::Backend;
@@ -98,6 +99,11 @@ impl Emulator {
         builder.set_auth(SimpleAuth::from_single(config.access_key_id, config.secret_access_key));
         builder.set_validation(AnyBucketName);
         Ok(Self { state, s3: builder.build() })
+    }
+
+    /// Returns the stored objects, without latency, faults or request counts.
+    pub fn get_backend(&self) -> Arc<dyn StoreBackend> {
+        self.state.backend.clone()
     }
 
     /// Accepts connections until the future is dropped.

@@ -129,15 +129,37 @@ impl Pin {
         [self.get_key(), self.get_copy_key()]
     }
 
+    pub fn get_child_entry_prefix(parent: VolumeId) -> String {
+        format!("{}children/", get_volume_prefix(parent))
+    }
+
+    /// An empty object, from which a collector restores the pin if both of its objects are lost.
+    pub fn get_child_entry_key(&self) -> String {
+        format!("{}{}-{}", Self::get_child_entry_prefix(self.parent), self.snapshot, self.child)
+    }
+
+    /// Returns the keys to delete when the pin is stale.
+    pub fn get_keys_with_child_entry(&self) -> [String; 3] {
+        [self.get_key(), self.get_copy_key(), self.get_child_entry_key()]
+    }
+
     /// Inverts [`Pin::get_keys`]. Returns `None` for any other key.
     pub fn parse_key(key: &str) -> Option<Self> {
+        Self::parse_fields(key).filter(|pin| pin.get_keys().iter().any(|pin_key| pin_key == key))
+    }
+
+    /// Inverts [`Pin::get_child_entry_key`]. Returns `None` for any other key.
+    pub fn parse_child_entry_key(key: &str) -> Option<Self> {
+        Self::parse_fields(key).filter(|pin| pin.get_child_entry_key() == key)
+    }
+
+    fn parse_fields(key: &str) -> Option<Self> {
         let (snapshot, child) = key.rsplit_once('/')?.1.split_once('-')?;
-        let pin = Self {
+        Some(Self {
             parent: parse_volume_id(key)?,
             snapshot: snapshot.parse().ok()?,
             child: child.parse().ok()?,
-        };
-        pin.get_keys().iter().any(|pin_key| pin_key == key).then_some(pin)
+        })
     }
 }
 
@@ -148,7 +170,8 @@ impl Pin {
 pub struct SnapshotLease {
     pub volume: VolumeId,
     pub snapshot: SnapshotId,
-    /// A multiple of the renewal interval, so that all gateways of a snapshot share one object.
+    /// A multiple of the renewal interval, so that all gateways of a snapshot share one object. It is
+    /// one more in a lease that has replaced a hold.
     pub unix_seconds: u64,
 }
 
@@ -161,6 +184,17 @@ impl SnapshotLease {
         let interval_seconds = Self::RENEWAL_INTERVAL.as_secs();
         let unix_seconds = unix_time.as_secs() / interval_seconds * interval_seconds;
         Self { volume, snapshot, unix_seconds }
+    }
+
+    /// Returns a lease that no link renews.
+    pub fn replace_hold(volume: VolumeId, snapshot: SnapshotId, unix_time: Duration) -> Self {
+        let lease = Self::new(volume, snapshot, unix_time);
+        Self { unix_seconds: lease.unix_seconds + 1, ..lease }
+    }
+
+    /// Returns whether a link without a hold may rely on the lease.
+    pub fn is_renewed_by_link(&self) -> bool {
+        self.unix_seconds.is_multiple_of(Self::RENEWAL_INTERVAL.as_secs())
     }
 
     /// A lease from the future has also expired, so that a wrong clock retains no space for ever.

@@ -10,6 +10,12 @@ pub enum Feature {
     SnapshotHolds,
     /// A sharded cluster that is created with this feature keeps all objects of a name on one shard.
     ColocatedNames,
+    /// Each fork writes a [child entry](crate::catalog::Pin::get_child_entry_key) with its pin.
+    ChildEntries,
+    /// [`crate::manifest::CollectionRecord`] and [`crate::manifest::CompactionBound`].
+    MaintenanceRecords,
+    /// Servers report the changes of an ownerless volume to the server that maintains it.
+    ChangeReports,
     /// A [`crate::Generation`] other than zero.
     ClusterGeneration,
     /// [`crate::cluster::Settings::default_durability`].
@@ -59,6 +65,7 @@ impl Feature {
         match self {
             Self::SnapshotHolds => 4,
             Self::ColocatedNames => 4,
+            Self::ChildEntries | Self::MaintenanceRecords | Self::ChangeReports => 4,
             Self::ClusterGeneration => 4,
             Self::DefaultDurability => 4,
             Self::FixedSectorSize => 4,

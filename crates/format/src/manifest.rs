@@ -3,6 +3,7 @@
 mod attachment;
 mod generation;
 mod invariants;
+mod maintenance;
 mod owner;
 mod request_result;
 mod sector_size;
@@ -17,6 +18,7 @@ pub use self::attachment::{
     Attachment, CommandDigest, EndpointId, GatewayPosition, LatestAttachment, WriteHash,
 };
 pub use self::invariants::InvariantViolation;
+pub use self::maintenance::{CollectionRecord, CompactionBound};
 pub use self::owner::{ClientConnection, Incarnation, ReplaySource};
 pub use self::request_result::RequestResult;
 pub use self::sector_size::{InvalidSectorSize, SectorSize, SectorSizeRecord};
@@ -92,6 +94,13 @@ pub struct Manifest {
     /// Live and retired snapshots, in ascending order of identifier.
     pub snapshots: Vec<Snapshot>,
     pub last_snapshot_id: SnapshotId,
+    /// Every fork of this volume has a [child entry](crate::catalog::Pin::get_child_entry_key).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_child_entries: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_collection: Option<CollectionRecord>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub compaction_bound: Option<CompactionBound>,
     /// The snapshot that this volume was forked from.
     pub origin: Option<ForkOrigin>,
     /// Overrides the cluster's snapshot schedule.
@@ -177,6 +186,9 @@ impl Manifest {
             confirming_log: None,
             snapshots: Vec::new(),
             last_snapshot_id: SnapshotId::default(),
+            has_child_entries: false,
+            last_collection: None,
+            compaction_bound: None,
             origin: None,
             schedule: None,
             request_ids: Vec::new(),

@@ -19,6 +19,7 @@ use snapdisk_records::{ObjectError, read_manifest, read_record, read_required_re
 
 use crate::Maintainer;
 use crate::check_root::{RootComparison, report_inconsistency};
+use crate::forks::find_required_pin;
 use crate::inventory::Inventory;
 
 /// Each further attempt requires that a root was replaced and collected during the last one.
@@ -34,6 +35,8 @@ pub struct VolumeCheck {
     pub report: CheckReport,
     /// The logs that may hold saved writes of the volume, for [`Maintainer::check_log`].
     pub logs: BTreeSet<LogId>,
+    /// The volume whose snapshot this one pins.
+    pub parent: Option<VolumeId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -125,6 +128,7 @@ impl Maintainer {
             return Ok(Vec::new());
         };
         let mut manifest = manifest.value;
+        check.parent = find_required_pin(&manifest).map(|pin| pin.parent);
         // The name of a deleted volume may denote another one.
         *name = match manifest.state {
             VolumeState::Ready => manifest.name.clone(),

@@ -7,13 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use snapdisk_catalog::{
-    Edit, abandon_creation, discard_damaged_manifest, is_name_reused, read_indexed_manifest,
-    restore_index_entry,
+    Edit, abandon_creation, create_pending_replay_error, discard_damaged_manifest, is_name_reused,
+    read_indexed_manifest, restore_index_entry,
 };
-use snapdisk_format::VolumeId;
 use snapdisk_format::catalog::{IndexEntry, Pin, SHARD_COUNT, get_origin_marker_key};
 use snapdisk_format::keys::{get_manifest_key, get_snapshot_copy_key, get_version_record_key};
-use snapdisk_format::manifest::{Manifest, SnapshotKind, VolumeState};
+use snapdisk_format::manifest::{CompactionBound, Manifest, SnapshotKind, VolumeState};
+use snapdisk_format::{Feature, VolumeId};
 use snapdisk_model::{CatalogError, GcReport};
 use snapdisk_records::{
     ObjectError, SwapOutcome, Versioned, read_manifest, repair_version_record, save_snapshot_copy,
@@ -38,6 +38,9 @@ const MAX_PARENT_RETURN_COUNT: u32 = 2;
 const REQUESTS_PER_COMPACTION: u64 = 8;
 /// Bounds how long one volume's compaction delays the next volume.
 const MAX_CHARGED_ROOT_COUNT: u64 = 32;
+/// A gateway that has died never replays.
+const REPLAY_TIMEOUT: Duration = Duration::from_secs(20);
+const REPLAY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum CollectionMode {
@@ -49,8 +52,8 @@ pub enum CollectionMode {
 #[derive(Debug, Default)]
 pub struct Collection {
     pub report: GcReport,
-    /// The version of the first manifest that was collected.
-    pub version: Option<u64>,
+    /// The manifest of the first volume whose collection has ended, as of that end.
+    pub manifest: Option<Manifest>,
     /// An estimate, for rate limits.
     pub request_count: u64,
     pub affected_volumes: AffectedVolumes,
@@ -185,7 +188,7 @@ impl Maintainer {
             compaction_error: None,
         };
         collector.run_with_retries().await?;
-        collector.collection.version.get_or_insert(collector.manifest.version);
+        collector.collection.manifest.get_or_insert(collector.manifest.value);
         collector.related_volume_error.or(index_error).map_or(Ok(()), |error| Err(error.into()))
     }
 
@@ -238,8 +241,16 @@ impl Maintainer {
 
 impl Collector<'_> {
     async fn run_with_retries(&mut self) -> Result<(), CatalogError> {
-        let mut attempt_count = 1;
+        let (runtime, mut attempt_count, mut replay_deadline) = (&self.maintainer.runtime, 1, None);
         while let Err(error) = self.run_steps().await {
+            // An owner refuses checkpoints between a failover and the end of its gateway's replay.
+            if error == create_pending_replay_error(&self.manifest.name)
+                && runtime.now() < *replay_deadline.get_or_insert(runtime.now() + REPLAY_TIMEOUT)
+            {
+                runtime.sleep(REPLAY_POLL_INTERVAL).await;
+                self.reload_manifest().await?;
+                continue;
+            }
             if !matches!(error, CatalogError::Damaged(_)) || attempt_count == MAX_ATTEMPT_COUNT {
                 return Err(error);
             }
@@ -378,7 +389,8 @@ impl Collector<'_> {
 
     async fn complete_pins(&mut self, inventory: &Inventory) {
         if !self.is_dry_run {
-            let (request_count, error) = self.maintainer.complete_pins(inventory).await;
+            let (request_count, error) =
+                self.maintainer.complete_pins(&self.manifest, inventory).await;
             self.collection.request_count += request_count;
             self.related_volume_error = error.or(self.related_volume_error.take());
         }
@@ -394,8 +406,8 @@ impl Collector<'_> {
         {
             self.collection.affected_volumes.sole_children.extend(review.sole_children);
         }
-        self.delete_keys(&review.stale_pins.iter().flat_map(Pin::get_keys).collect::<Vec<_>>())
-            .await?;
+        let stale_keys = review.stale_pins.iter().flat_map(Pin::get_keys_with_child_entry);
+        self.delete_keys(&stale_keys.collect::<Vec<_>>()).await?;
         let unix_time = self.maintainer.runtime.get_unix_time();
         let holds = review_holds(self.router, &self.manifest, inventory, unix_time).await;
         self.delete_keys(&holds.stale_keys).await?;
@@ -433,7 +445,8 @@ impl Collector<'_> {
     /// Returns the pins that `inventory` lacks although a fork may need them.
     async fn restore_lost_pins(&mut self, inventory: &Inventory) -> Result<Vec<Pin>, ObjectError> {
         let mut lost_pins = Vec::new();
-        self.collection.request_count += SHARD_COUNT;
+        self.collection.request_count +=
+            if self.manifest.has_child_entries { 2 } else { SHARD_COUNT };
         for pin in self.maintainer.list_expected_pins(&self.manifest).await? {
             // A live snapshot can have gained a pin since the listing.
             if self
@@ -475,11 +488,16 @@ impl Collector<'_> {
         inventory: &Inventory,
         usage: &mut Usage,
     ) -> Result<bool, CatalogError> {
-        let Maintainer { config, runtime, store, compaction_bounds, .. } = self.maintainer;
+        let Maintainer { config, runtime, store, .. } = self.maintainer;
         if self.manifest.state != VolumeState::Ready {
             return Ok(false);
         }
-        let bound = compaction_bounds.get_bound(&self.manifest, inventory);
+        // A compaction replaces map pages, which can make its own output sparse. So that output is not
+        // compacted until the content changes, and each older segment is emptied at most once.
+        let digest = self.manifest.compute_content_digest(inventory.pins.len());
+        let last_candidate = inventory.segment_sizes.keys().next_back().copied();
+        let bound = (self.manifest.compaction_bound.filter(|bound| bound.digest == digest))
+            .unwrap_or(CompactionBound { digest, last_candidate });
         let mut plan = config.policy.plan_compaction(
             usage,
             &inventory.segment_sizes,
@@ -507,8 +525,12 @@ impl Collector<'_> {
         }
         let tasks = create_tasks(&plan, config.max_task_segment_count);
         let has_work = !tasks.is_empty();
-        if has_work && !self.is_dry_run {
-            compaction_bounds.record_bound(self.manifest.id, bound);
+        if has_work
+            && !self.is_dry_run
+            && self.manifest.compaction_bound != Some(bound)
+            && store.is_feature_active(Feature::MaintenanceRecords)
+        {
+            self.edit_manifest(Edit::SetCompactionBound(bound)).await?;
         }
         for task in tasks {
             if self.is_dry_run {
@@ -549,7 +571,7 @@ impl Collector<'_> {
             return Ok(());
         }
         self.maintainer.runtime.mark_coverage("gc_pin_removed");
-        self.delete_keys(&pin.get_keys()).await?;
+        self.delete_keys(&pin.get_keys_with_child_entry()).await?;
         self.collection
             .affected_volumes
             .unpinned_parents

@@ -1,4 +1,5 @@
-//! Finds the forks of a volume by their own manifests, which outlast the loss of their pins.
+//! Finds the forks of a volume after the loss of their pins: by their child entries or, for a volume
+//! that was created before format version 4, by the manifests of all volumes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
@@ -21,11 +22,21 @@ const RELATED_READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Maintainer {
     /// Returns the pins that the forks of `manifest` need, and possibly some that they once needed.
-    /// Concurrent calls share a scan. It fails if the store withholds the origin of any volume.
     pub(crate) async fn list_expected_pins(
         &self,
         manifest: &Manifest,
     ) -> Result<Vec<Pin>, ObjectError> {
+        let entries = self.store.list_all(&Pin::get_child_entry_prefix(manifest.id), None).await?;
+        let mut pins: BTreeSet<_> =
+            entries.iter().filter_map(|entry| Pin::parse_child_entry_key(&entry.key)).collect();
+        if !manifest.has_child_entries {
+            pins.extend(self.scan_expected_pins(manifest).await?);
+        }
+        Ok(pins.into_iter().collect())
+    }
+
+    /// Concurrent calls share a scan. It fails if the store withholds the origin of any volume.
+    async fn scan_expected_pins(&self, manifest: &Manifest) -> Result<Vec<Pin>, ObjectError> {
         let parent = manifest.id;
         let ForkIndex { started_scan_count, latest_scan } = &self.fork_index;
         let arrival_number = started_scan_count.load(Ordering::SeqCst);

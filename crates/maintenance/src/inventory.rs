@@ -19,6 +19,8 @@ pub(crate) struct Inventory {
     pub pins: Vec<Pin>,
     /// Those of `pins` that have only one of their two objects.
     pub incomplete_pins: Vec<Pin>,
+    /// In ascending order.
+    pub child_entries: Vec<Pin>,
     pub holds: Vec<SnapshotHold>,
     pub leases: Vec<SnapshotLease>,
     pub working_set: Option<ListedObject>,
@@ -47,6 +49,8 @@ impl Inventory {
                 inventory.segment_sizes.insert(segment, object.size_bytes);
             } else if let Some(pin) = Pin::parse_key(&object.key) {
                 *pin_object_counts.entry(pin).or_default() += 1;
+            } else if let Some(pin) = Pin::parse_child_entry_key(&object.key) {
+                inventory.child_entries.push(pin);
             } else if let Some(hold) = SnapshotHold::parse_key(&object.key) {
                 inventory.holds.push(hold);
             } else if let Some(lease) = SnapshotLease::parse_key(&object.key) {
@@ -64,6 +68,7 @@ impl Inventory {
             inventory.pins.push(pin);
             inventory.incomplete_pins.extend((object_count == 1).then_some(pin));
         }
+        inventory.child_entries.sort_unstable();
         inventory.leases.sort_unstable();
         inventory
     }

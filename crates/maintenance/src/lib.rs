@@ -2,12 +2,12 @@
 //!
 //! Any number of servers may run these at once, and may pause or crash at any point.
 
+mod changes;
 mod check;
 mod check_log;
 mod check_root;
 mod collection;
 mod compaction;
-mod convergence;
 mod deletions;
 mod diff;
 pub mod events;
@@ -30,6 +30,7 @@ use snapdisk_runtime::{ByteBudget, RateLimiter, Runtime};
 use snapdisk_store::Store;
 use tokio::sync::Semaphore;
 
+pub use changes::ChangeSet;
 pub use check::VolumeCheck;
 pub use collection::{AffectedVolumes, Collection, CollectionMode, Target};
 pub use compaction::{CompactionRouter, CompactionTask};
@@ -97,7 +98,7 @@ pub struct Maintainer {
     creation_config: CreationConfig,
     copy_limiter: CopyLimiter,
     copy_permits: Semaphore,
-    compaction_bounds: convergence::CompactionBounds,
+    pub changes: ChangeSet,
     fork_index: fork_index::ForkIndex,
     pub deletions: deletions::DeletionQueue,
     /// The memory of all compactions' lists of blocks.
@@ -128,7 +129,7 @@ impl Maintainer {
                 config.idle_rate_factor,
             ),
             copy_permits: Semaphore::new(MAX_CONCURRENT_COPIES),
-            compaction_bounds: Default::default(),
+            changes: ChangeSet::default(),
             fork_index: Default::default(),
             deletions: deletions::DeletionQueue::new(runtime.clone()),
             compaction_budget: BlockListBudget::new(

@@ -1,6 +1,6 @@
 //! The parent's and the child's view of fork pins.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use snapdisk_blockmap::map::read_segment_table;
@@ -9,7 +9,7 @@ use snapdisk_format::catalog::Pin;
 use snapdisk_format::manifest::{ForkOrigin, Manifest, VolumeState};
 use snapdisk_format::root::Root;
 use snapdisk_format::{SegmentId, SnapshotId, VolumeId};
-use snapdisk_records::{ObjectError, read_manifest};
+use snapdisk_records::ObjectError;
 
 use crate::Maintainer;
 use crate::inventory::Inventory;
@@ -80,22 +80,39 @@ impl Maintainer {
         review
     }
 
-    /// Gives each incomplete pin of `inventory` its second object, or deletes it if it is stale.
-    /// Returns the number of requests and the first error.
-    pub(crate) async fn complete_pins(&self, inventory: &Inventory) -> (u64, Option<ObjectError>) {
+    /// Gives each pin of `inventory` its missing objects, or deletes it if it is stale. Also deletes
+    /// the stale child entries that have no pin. Returns the number of requests and the first error.
+    pub(crate) async fn complete_pins(
+        &self,
+        manifest: &Manifest,
+        inventory: &Inventory,
+    ) -> (u64, Option<ObjectError>) {
+        let Inventory { pins, child_entries, incomplete_pins, .. } = inventory;
+        let lacks_entry =
+            |pin: &&Pin| manifest.has_child_entries && child_entries.binary_search(pin).is_err();
+        let has_pin = |pin: &Pin| pins.binary_search(pin).is_ok();
+        let incomplete: BTreeSet<_> = (incomplete_pins.iter())
+            .chain(pins.iter().filter(lacks_entry))
+            .chain(child_entries.iter().filter(|entry| !has_pin(entry)))
+            .copied()
+            .collect();
         let mut first_error = None;
-        for group in inventory.incomplete_pins.chunks(MAX_CONCURRENT_CHILD_READS) {
-            let results = join_all(group.iter().map(|&pin| self.complete_pin(pin))).await;
-            first_error = first_error.or(results.into_iter().find_map(Result::err));
+        for group in Vec::from_iter(&incomplete).chunks(MAX_CONCURRENT_CHILD_READS) {
+            let repairs = group.iter().map(|&&pin| self.complete_pin(pin, has_pin(&pin)));
+            first_error = first_error.or(join_all(repairs).await.into_iter().find_map(Result::err));
         }
-        (REQUESTS_PER_PIN_REPAIR * inventory.incomplete_pins.len() as u64, first_error)
+        (REQUESTS_PER_PIN_REPAIR * incomplete.len() as u64, first_error)
     }
 
-    async fn complete_pin(&self, pin: Pin) -> Result<(), ObjectError> {
-        match read_manifest(&self.store, pin.child).await {
-            Ok(child) if is_pin_stale(&child) => Ok(self.store.delete(&pin.get_keys()).await?),
+    /// The loss of both objects is left to [`Self::rewrite_required_pin`], which reports it.
+    async fn complete_pin(&self, pin: Pin, has_object: bool) -> Result<(), ObjectError> {
+        match self.read_related_manifest(pin.child).await {
+            Ok(child) if is_pin_stale(&child) => {
+                Ok(self.store.delete(&pin.get_keys_with_child_entry()).await?)
+            }
             Ok(child) if child.state == VolumeState::Creating => Ok(()),
             Err(error) if !error.is_damage() => Err(error),
+            _ if !has_object => Ok(()),
             _ => {
                 self.runtime.mark_coverage("gc_pin_completed");
                 write_pin(&self.store, pin).await

@@ -34,15 +34,19 @@ pub(crate) async fn review_holds(
     }
     for group in inventory.leases.chunk_by(|first, second| first.snapshot == second.snapshot) {
         let id = group[0].snapshot;
-        // An open link outlasts a wrong wall clock, and renewals that the store has delayed.
+        // A link of format version 3 has no hold. While it is open, it outlasts a wrong wall clock and
+        // renewals that the store has delayed. Only such a link makes a drop call the other servers.
+        let link_lease = group.iter().rfind(|lease| lease.is_renewed_by_link());
         let is_kept = may_be_served(manifest, id)
             && (manifest.find_snapshot(id).is_none_or(|snapshot| !snapshot.is_retired)
                 || group.iter().any(|lease| !lease.has_expired(unix_time))
-                || router.is_snapshot_open(manifest.id, id).await);
+                || (link_lease.is_some() && router.is_snapshot_open(manifest.id, id).await));
         review.held_snapshots.extend(is_kept.then_some(id));
-        // The newest lease records that the snapshot has had a gateway.
+        // The newest leases record that the snapshot has had a gateway, and a link without a hold.
         let is_stale = |lease: &&SnapshotLease| {
-            !is_kept || (lease.has_expired(unix_time) && Some(*lease) != group.last())
+            !is_kept
+                || (lease.has_expired(unix_time)
+                    && ![group.last(), link_lease].contains(&Some(*lease)))
         };
         review.stale_keys.extend(group.iter().filter(is_stale).map(SnapshotLease::get_key));
     }

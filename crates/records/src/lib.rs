@@ -3,6 +3,7 @@
 mod error;
 pub mod events;
 mod index;
+mod known_version;
 mod manifest;
 mod records;
 mod repair;
@@ -13,6 +14,7 @@ mod version;
 
 pub use error::ObjectError;
 pub use index::{list_complete_index, parse_index_entries};
+pub use known_version::KnownVersion;
 pub use manifest::{ManifestCommit, begin_manifest_swap, swap_manifest};
 pub use records::*;
 pub use repair::{RecordDamage, find_record_damage};

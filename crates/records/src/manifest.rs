@@ -99,7 +99,11 @@ pub async fn begin_manifest_swap(
     let commit = ManifestCommit::prepare(current, next, runtime.random_u64(), Committer::NonOwner)?;
     let (outcome, update) = commit.begin_swap(runtime, store).await?;
     let (SwapOutcome::Applied(stored) | SwapOutcome::Superseded(stored)) = &outcome;
-    if current.state == VolumeState::Creating && stored.state == VolumeState::Ready {
+    // A volume with child entries has one at its parent, so its marker can wait for a collection.
+    if current.state == VolumeState::Creating
+        && stored.state == VolumeState::Ready
+        && !stored.has_child_entries
+    {
         let (store, key) =
             (store.clone(), get_origin_marker_key(stored.id, stored.get_origin_pin()));
         runtime.spawn_detached(async move {

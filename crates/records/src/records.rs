@@ -138,7 +138,7 @@ async fn begin_swap<T: Record>(
     Ok((outcome, bound.plan_update::<T>(key, commit)))
 }
 
-async fn swap_unverified_record<T: Record>(
+pub(crate) async fn swap_unverified_record<T: Record>(
     store: &Store,
     key: &str,
     expected: Option<&ETag>,

@@ -15,9 +15,9 @@ use crate::error::create_unproven_damage_error;
 #[derive(Clone, Default)]
 pub(crate) struct VersionBound {
     /// `None` if the object does not exist.
-    etag: Option<ETag>,
+    pub etag: Option<ETag>,
     /// `None` if the object does not exist or is corrupt.
-    commit: Option<VersionRecord>,
+    pub commit: Option<VersionRecord>,
 }
 
 impl VersionBound {

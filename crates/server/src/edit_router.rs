@@ -8,12 +8,13 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, CatalogError, ErrorCode};
 use snapdisk_catalog::{
-    Edit, EditOutcome, Router, edit_ownerless_volume, edit_unrecoverable_volume,
+    Edit, EditOutcome, Router, UserEdit, edit_ownerless_volume, edit_unrecoverable_volume,
 };
 use snapdisk_cluster::{
     Cluster, IfOwnerless, Membership, Mover, Node, OwnerError, Peers, Placement, Routed,
     ServerRequest, VolumeRequest, VolumeRouter, query_absent_connections,
 };
+use snapdisk_format::catalog::IndexEntry;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{SnapshotId, VolumeId};
 use snapdisk_maintenance::{CompactionRouter, CompactionTask, Maintainer};
@@ -137,6 +138,11 @@ impl Router for EditRouter {
             )
             .await?
             {
+                // A deletion has its own queue, and maintenance needs no report of its own edits.
+                if matches!(&edit, Edit::User(_, it) if !matches!(it, UserEdit::Delete { .. })) {
+                    let entry = IndexEntry { name: manifest.name.clone(), volume: manifest.id };
+                    self.maintainer.changes.record_change(entry);
+                }
                 return Ok(outcome);
             }
             let (id, epoch, request) = (manifest.id, manifest.epoch, EditVolume(edit.clone()));
@@ -179,6 +185,7 @@ impl Router for EditRouter {
 #[async_trait]
 impl CompactionRouter for EditRouter {
     async fn is_snapshot_open(&self, volume: VolumeId, snapshot: SnapshotId) -> bool {
+        self.node.runtime.mark_coverage("snapshot_readers_queried");
         let members = self.membership.get_members();
         let peers = members.iter().filter(|member| self.membership.is_compatible(member));
         let call_count = members.len().min(MAX_SNAPSHOT_CALL_COUNT) as u32;

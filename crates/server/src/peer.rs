@@ -17,7 +17,7 @@ use crate::edit_router::{CompactVolume, EditRouter, EditVolume, IsSnapshotOpen};
 use crate::gateway::{AttachVolume, RecordSectorSize};
 use crate::listing::{SummarizeVolumes, VolumeLister};
 use crate::loss_source::GetLastWriteLoss;
-use crate::maintenance::{JobRunner, RunJob};
+use crate::maintenance::{ChangeReporter, JobRunner, ReportChanges, RunJob};
 use crate::member_credentials::GetCredentialName;
 use crate::operations::{CreateAttachedFork, VolumeOperations};
 use crate::usage::{SampleUsage, UsageSampler};
@@ -25,6 +25,7 @@ use crate::usage::{SampleUsage, UsageSampler};
 /// The components that execute this crate's requests.
 pub(crate) struct Handlers {
     pub jobs: JobRunner,
+    pub change_reporter: ChangeReporter,
     pub usage: UsageSampler,
     pub lister: VolumeLister,
     pub edit_router: EditRouter,
@@ -105,6 +106,7 @@ define_requests! {
         ProbeStore,
         ReadCachedPieces,
         ReadClock,
+        ReportChanges => change_reporter,
         ReportClosedLog,
         RunJob => jobs,
         SampleUsage => usage,

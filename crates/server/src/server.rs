@@ -135,6 +135,7 @@ impl Server {
             cluster: server.cluster.clone(),
             usage: server.create_usage_sampler(),
             forwarded_clients: server.connections.get_forwarded_clients(),
+            change_reporter: server.maintenance.change_reporter.clone(),
             jobs,
             lister,
             edit_router,

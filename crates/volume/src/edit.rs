@@ -96,6 +96,7 @@ pub(crate) fn choose_update_kind(edit: &Edit) -> UpdateKind {
         | Edit::RetireSnapshots(_)
         | Edit::DropSnapshots(_)
         | Edit::DropUnknownRoots
+        | Edit::SetCompactionBound(_)
         | Edit::ReleaseOrigin => UpdateKind::Metadata,
     }
 }

@@ -35,7 +35,9 @@ fn each_missing_truncated_or_corrupt_object_is_named() {
         let keys = [fixture.list_keys("volumes/"), fixture.list_keys("names/")].concat();
         // Earlier releases write none of these redundant objects, so their absence is not damage.
         let is_redundant = |key: &str| {
-            ["/forks/", "/versions/", "/origin/", "/snapshots"].iter().any(|it| key.contains(it))
+            ["/forks/", "/children/", "/versions/", "/origin/", "/snapshots"]
+                .iter()
+                .any(|it| key.contains(it))
         };
         for key in keys {
             let original = memory.get(&key, None).await.unwrap().bytes;

@@ -448,18 +448,29 @@ fn collection_of_a_fork_rewrites_its_lost_pin() {
 
 #[test]
 fn empty_listing_of_the_index_does_not_hide_a_fork_without_its_pin() {
-    check_unpinned_fork_with_empty_listings("index/", false);
+    check_unpinned_fork_with_empty_listings("index/", false, 3);
+}
+
+#[test]
+fn empty_listing_of_the_child_entries_does_not_hide_a_fork_without_its_pin() {
+    check_unpinned_fork_with_empty_listings("/children/", false, 4);
+    check_unpinned_fork_with_empty_listings("/children/", true, 4);
 }
 
 #[test]
 fn empty_listing_of_its_origin_does_not_hide_a_fork_without_its_manifest() {
-    check_unpinned_fork_with_empty_listings("/origin/", true);
+    check_unpinned_fork_with_empty_listings("/origin/", true, 3);
 }
 
-fn check_unpinned_fork_with_empty_listings(key_substring: &str, is_manifest_lost: bool) {
+fn check_unpinned_fork_with_empty_listings(
+    key_substring: &str,
+    is_manifest_lost: bool,
+    format_version: u16,
+) {
     Simulation::run(1, async |simulation| {
         let fixture = Fixture::start(&simulation).await;
         let host = &fixture.host;
+        host.store.reset_format_version(format_version);
         let parent = host.create_volume("parent").await.id;
         host.write_blocks("parent", 0..BLOCK_COUNT, 1).await;
         let child = host.fork_volume("parent", None, "child").await.unwrap();
@@ -480,10 +491,11 @@ fn check_unpinned_fork_with_empty_listings(key_substring: &str, is_manifest_lost
 }
 
 /// Deletes all objects of a pin, and collects the deleted parent before the fork.
-fn check_fork_after_pin_loss(has_copy: bool) {
+fn check_fork_after_pin_loss(has_copy: bool, format_version: u16) {
     Simulation::run(1, async |simulation| {
         let fixture = Fixture::start(&simulation).await;
         let host = &fixture.host;
+        host.store.reset_format_version(format_version);
         let parent = host.create_volume("parent").await.id;
         host.write_blocks("parent", 0..BLOCK_COUNT, 1).await;
         let child = host.fork_volume("parent", None, "child").await.unwrap();
@@ -507,10 +519,11 @@ fn check_fork_after_pin_loss(has_copy: bool) {
 
 #[test]
 fn loss_of_both_objects_of_a_pin_deletes_nothing() {
-    check_fork_after_pin_loss(true);
+    check_fork_after_pin_loss(true, 3);
+    check_fork_after_pin_loss(true, 4);
 }
 
 #[test]
 fn loss_of_an_uncopied_pin_of_an_earlier_release_deletes_nothing() {
-    check_fork_after_pin_loss(false);
+    check_fork_after_pin_loss(false, 3);
 }

@@ -98,6 +98,8 @@ fn unreadable_manifest_of_an_unrelated_volume_stops_no_drop() {
         Simulation::run(1, async |simulation| {
             let fixture = Fixture::start(&simulation).await;
             let host = &fixture.host;
+            // Only the drop of a snapshot of such a volume reads other manifests.
+            host.store.reset_format_version(3);
             let unrelated = host.create_volume("unrelated").await.id;
             let parent = create_parent(host).await;
             if is_of_earlier_release {
@@ -114,12 +116,12 @@ fn unreadable_manifest_of_an_unrelated_volume_stops_no_drop() {
 
 #[test]
 fn fork_with_an_unreadable_manifest_survives_the_loss_of_its_pin() {
-    for (is_refused, is_of_earlier_release) in
-        [(true, false), (true, true), (false, false), (false, true)]
-    {
+    let cases = [true, false].map(|it| [(it, false, 3), (it, true, 3), (it, false, 4)]);
+    for (is_refused, is_of_earlier_release, format_version) in cases.concat() {
         Simulation::run(1, async |simulation| {
             let fixture = Fixture::start(&simulation).await;
             let host = &fixture.host;
+            host.store.reset_format_version(format_version);
             let parent = create_parent(host).await;
             let child = host.fork_volume("a", Some("s"), "b").await.unwrap().id;
             host.delete_snapshot("a", "s").await;

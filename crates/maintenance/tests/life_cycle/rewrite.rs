@@ -160,9 +160,7 @@ fn compaction_of_an_idle_volume_converges_and_resumes_after_a_write() {
     }
 }
 
-/// An open bug: only the server that planned a compaction knows which segments are its output.
 #[test]
-#[should_panic(expected = "another server has compacted the unchanged volume again")]
 fn servers_do_not_repeat_each_others_compactions() {
     Simulation::run(1, async |simulation| {
         let backend = Fixture::start(&simulation).await.faulty;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use snapdisk_blockmap::reader::SnapshotReader;
 use snapdisk_cluster::Node;
+use snapdisk_format::catalog::SnapshotLease;
 use snapdisk_format::envelope::Record;
 use snapdisk_format::manifest::{Snapshot, SnapshotKind};
 use snapdisk_format::snapshot_hold::{HoldRecord, SnapshotHold};
@@ -128,7 +129,9 @@ pub(super) async fn release_hold(
 async fn replace_hold_with_lease(node: &Node, hold: SnapshotHold) -> Result<(), Refusal> {
     // Without the hold, the volume may be gone, and no collection would delete the lease.
     if has_hold(&node.store, hold).await? {
-        write_lease(node, hold.volume, hold.snapshot).await?;
+        let unix_time = node.runtime.get_unix_time();
+        let key = SnapshotLease::replace_hold(hold.volume, hold.snapshot, unix_time).get_key();
+        node.store.create_immutable(&key, Default::default()).await.map_err(convert_store_error)?;
     }
     delete_hold(&node.store, hold).await
 }

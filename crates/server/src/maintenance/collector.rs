@@ -6,12 +6,15 @@ use std::time::Duration;
 
 use snapdisk_api::CatalogError;
 use snapdisk_cluster::{Node, VolumeTasks};
-use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_format::catalog::IndexEntry;
+use snapdisk_format::manifest::{CollectionRecord, Manifest, VolumeState};
 use snapdisk_format::{VolumeId, WriteSequence};
 use snapdisk_maintenance::{AffectedVolumes, Collection, CollectionMode, Maintainer, Target};
 use snapdisk_runtime::{Instant, RateLimiter, Watch};
 
 use super::config::MaintenanceConfig;
+use super::schedule::compute_garbage_digest;
+use super::visit_queue::VisitQueue;
 use crate::edit_router::EditRouter;
 
 const MAX_CONCURRENT_OWNED_COLLECTIONS: usize = 2;
@@ -26,6 +29,7 @@ pub(super) struct BackgroundCollector {
     node: Arc<Node>,
     edit_router: EditRouter,
     maintainer: Arc<Maintainer>,
+    visits: Arc<VisitQueue>,
     config: MaintenanceConfig,
     /// For volumes that clients write to. Requested jobs share it.
     job_limiter: Arc<RateLimiter>,
@@ -38,12 +42,13 @@ pub(super) struct BackgroundCollector {
 struct Backlog {
     queue: VecDeque<Target>,
     queued: BTreeSet<VolumeId>,
-    /// The last collection of each volume: its time and, if it left no work, the manifest's version.
-    collected: BTreeMap<VolumeId, (Instant, Option<u64>)>,
+    /// The last collection of each volume: its time and, if it left no work, its record.
+    collected: BTreeMap<VolumeId, (Instant, Option<CollectionRecord>)>,
 }
 
 /// The state of an owned volume at the previous scan.
 struct OwnedVolume {
+    name: String,
     covered_sequence: WriteSequence,
     next_collection: Instant,
 }
@@ -54,6 +59,7 @@ impl BackgroundCollector {
         edit_router: EditRouter,
         maintainer: Arc<Maintainer>,
         job_limiter: Arc<RateLimiter>,
+        visits: Arc<VisitQueue>,
         config: &MaintenanceConfig,
     ) -> Self {
         Self {
@@ -67,6 +73,7 @@ impl BackgroundCollector {
             edit_router,
             maintainer,
             job_limiter,
+            visits,
         }
     }
 
@@ -86,6 +93,7 @@ impl BackgroundCollector {
             for volume in self.node.get_engine().await.list_volumes() {
                 let manifest = volume.get_manifest();
                 let mut state = previous.remove(&manifest.id).unwrap_or_else(|| OwnedVolume {
+                    name: manifest.name.clone(),
                     covered_sequence: manifest.covered_sequence,
                     next_collection: now
                         + config.min_collection_interval / 2
@@ -103,6 +111,9 @@ impl BackgroundCollector {
                     }
                 }
                 known.insert(manifest.id, state);
+            }
+            for (volume, OwnedVolume { name, .. }) in previous {
+                self.maintainer.changes.record_change(IndexEntry { name, volume });
             }
             for target in written {
                 let (volume, collector) = (target.volume, self.clone());
@@ -163,26 +174,54 @@ impl BackgroundCollector {
         result.ok()
     }
 
-    pub fn retain_collection_times(&self, indexed: &BTreeSet<VolumeId>) {
-        self.backlog.lock().collected.retain(|volume, _| indexed.contains(volume));
+    pub fn retain_collection_times(&self, is_kept: impl Fn(VolumeId) -> bool) {
+        self.backlog.lock().collected.retain(|&volume, _| is_kept(volume));
     }
 
-    pub fn enqueue_if_due(&self, manifest: &Manifest) {
-        let config = &self.config;
-        let last_collection = self.backlog.lock().collected.get(&manifest.id).copied();
-        let is_due = last_collection.is_none_or(|(time, version)| {
-            let is_changed = version != Some(manifest.version);
-            let interval = if is_changed {
-                config.min_collection_interval
-            } else {
-                config.max_collection_interval
-            };
-            self.node.runtime.now() - time >= interval
-        });
-        if is_due {
-            let target = Target::new(manifest.id, Some(manifest.name.clone()));
-            self.enqueue_target(target, manifest.state == VolumeState::Tombstone);
+    /// Returns the record of the last collection, by any server, unless `manifest` has changed since.
+    pub fn find_last_collection(&self, manifest: &Manifest) -> Option<CollectionRecord> {
+        let digest = compute_garbage_digest(&self.node, manifest);
+        match self.backlog.lock().collected.get(&manifest.id) {
+            // A collection that has failed, or that still runs, overrides the stored record.
+            Some((_, None)) => None,
+            Some(&(_, Some(record))) if record.digest == digest => Some(record),
+            _ => manifest.last_collection.filter(|record| record.digest == digest),
         }
+    }
+
+    pub fn get_record_age(&self, record: CollectionRecord) -> Duration {
+        let unix_seconds = self.node.runtime.get_unix_time().as_secs();
+        Duration::from_secs(unix_seconds.abs_diff(record.unix_seconds))
+    }
+
+    /// Returns the time between two collections of `manifest` if it does not change.
+    fn get_repetition_interval(&self, manifest: &Manifest) -> Duration {
+        match manifest.awaits_collection() {
+            true => self.config.max_collection_interval,
+            false => self.config.unchanged_collection_interval,
+        }
+    }
+
+    /// Returns the time until the collection of `manifest` is due, or `None` if it has been enqueued.
+    pub fn enqueue_if_due(&self, manifest: &Manifest) -> Option<Duration> {
+        let delay = match self.find_last_collection(manifest) {
+            Some(record) => {
+                self.get_repetition_interval(manifest).saturating_sub(self.get_record_age(record))
+            }
+            None => {
+                self.backlog.lock().collected.get(&manifest.id).map_or(Duration::ZERO, |last| {
+                    self.config
+                        .min_collection_interval
+                        .saturating_sub(self.node.runtime.now() - last.0)
+                })
+            }
+        };
+        if !delay.is_zero() {
+            return Some(delay);
+        }
+        let target = Target::new(manifest.id, Some(manifest.name.clone()));
+        self.enqueue_target(target, manifest.state == VolumeState::Tombstone);
+        None
     }
 
     pub fn enqueue_target(&self, target: Target, is_urgent: bool) {
@@ -211,11 +250,18 @@ impl BackgroundCollector {
         self.backlog.lock().collected.insert(target.volume, (self.node.runtime.now(), None));
         limiter.acquire_tokens(1).await;
         let collection = self.maintainer.collect_family(&self.edit_router, target.clone());
-        let version = self.record_result(target, collection.await).and_then(|collection| {
+        let manifest = self.record_result(target, collection.await).and_then(|collection| {
             limiter.add_cost(collection.request_count);
             // The end of a hold does not change the manifest.
-            collection.version.filter(|_| collection.report.held_volumes.is_empty())
+            collection.manifest.filter(|_| collection.report.held_volumes.is_empty())
         });
-        self.backlog.lock().collected.insert(target.volume, (self.node.runtime.now(), version));
+        let record = manifest.as_ref().map(|manifest| CollectionRecord {
+            digest: compute_garbage_digest(&self.node, manifest),
+            unix_seconds: self.node.runtime.get_unix_time().as_secs(),
+        });
+        self.backlog.lock().collected.insert(target.volume, (self.node.runtime.now(), record));
+        let interval = manifest.map(|manifest| self.get_repetition_interval(&manifest));
+        let interval = interval.unwrap_or(self.config.min_collection_interval);
+        self.visits.shorten_timer(target.volume, interval);
     }
 }

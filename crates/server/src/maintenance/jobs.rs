@@ -21,7 +21,7 @@ use snapdisk_format::manifest::Manifest;
 use snapdisk_format::manifest::write_loss::{WriteLoss, WriteLossId};
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_maintenance::{AffectedVolumes, Collection, CollectionMode, Maintainer, Target};
-use snapdisk_records::{read_manifest, read_record};
+use snapdisk_records::{KnownVersion, read_manifest, read_unverified_record};
 use snapdisk_runtime::RateLimiter;
 use tokio::sync::Semaphore;
 
@@ -74,6 +74,12 @@ pub(crate) struct JobReport {
     logs: BTreeSet<LogId>,
     /// The volumes of `logs`.
     log_volumes: BTreeSet<(LogId, VolumeId)>,
+    /// The volumes whose check has found no problem, each with the parent that it inherits from.
+    #[serde(default)]
+    intact_volumes: BTreeMap<VolumeId, Option<VolumeId>>,
+    /// All targets of the job, on the server that distributes it.
+    #[serde(skip)]
+    targets: Vec<Target>,
     schedule: ScheduleReport,
     /// The names of volumes, each with its result of [`find_scheduled_snapshot_loss`].
     #[serde(default, rename = "recent_losses")]
@@ -101,6 +107,24 @@ fn format_target_name(target: &Target) -> String {
 }
 
 impl JobReport {
+    /// Returns the targets that are not known to be intact, and all of their descendants.
+    fn take_suspect_targets(&mut self) -> Vec<Target> {
+        let edges: BTreeSet<_> = (self.intact_volumes.iter())
+            .filter_map(|(&child, &parent)| Some((parent?, child)))
+            .collect();
+        let volumes = self.targets.iter().map(|it| it.volume).chain(edges.iter().map(|it| it.0));
+        let mut pending: Vec<_> =
+            volumes.filter(|id| !self.intact_volumes.contains_key(id)).collect();
+        let mut suspects = BTreeSet::new();
+        while let Some(id) = pending.pop() {
+            if suspects.insert(id) {
+                let children = edges.range((id, VolumeId(0))..=(id, VolumeId(u64::MAX)));
+                pending.extend(children.map(|&(_, child)| child));
+            }
+        }
+        self.targets.extract_if(.., |target| suspects.remove(&target.volume)).collect()
+    }
+
     fn merge(&mut self, other: Self) {
         self.target_count += other.target_count;
         self.gc += other.gc;
@@ -109,6 +133,7 @@ impl JobReport {
         self.check += other.check;
         self.logs.extend(other.logs);
         self.log_volumes.extend(other.log_volumes);
+        self.intact_volumes.extend(other.intact_volumes);
         self.schedule += other.schedule;
         self.snapshot_losses.extend(other.snapshot_losses);
     }
@@ -191,14 +216,16 @@ impl JobRunner {
         report_progress: ReportProgress<'_>,
     ) -> Result<CheckReport, ApiError> {
         let CheckRequest { volume, verify_data } = request;
-        let run_pass = |is_incremental| {
-            let job = Job::Check { verify_data, is_incremental };
-            self.run_job(job, volume.as_deref(), report_progress)
-        };
-        let mut report = run_pass(volume.is_none()).await?;
-        // Only a full pass names the forks that have inherited the damage.
+        let job = Job::Check { verify_data, is_incremental: volume.is_none() };
+        let mut report = self.run_job(job, volume.as_deref(), report_progress).await?;
+        // Only a full check names the forks that have inherited the damage.
         if volume.is_none() && !report.check.problems.is_empty() {
-            report = run_pass(false).await?;
+            let job = Job::Check { verify_data, is_incremental: false };
+            let (targets, mut second_report) =
+                (report.take_suspect_targets(), JobReport::default());
+            second_report.target_count = report.target_count;
+            self.distribute_job(job, &targets, &mut second_report, report_progress).await?;
+            report.check.problems = second_report.check.problems;
         }
         let JobReport { mut check, logs, log_volumes, .. } = report;
         let check_log = |log| {
@@ -275,7 +302,8 @@ impl JobRunner {
         self.distribute_job(job, &targets, &mut report, report_progress).await?;
         report.gc.volume_count = targets.len() as u64;
         let names: BTreeMap<_, _> =
-            targets.into_iter().map(|target| (target.volume, target.name)).collect();
+            targets.iter().map(|target| (target.volume, target.name.clone())).collect();
+        report.targets = targets;
         let mut pending = BTreeSet::new();
         if name.is_none() && !matches!(job, Job::RunSchedule) {
             // Only a check reads every tombstone, to find the empty volumes that the index lacks. A
@@ -302,6 +330,7 @@ impl JobRunner {
             let targets: Vec<_> =
                 std::mem::take(&mut pending).into_iter().map(create_target).collect();
             self.distribute_job(job, &targets, &mut report, report_progress).await?;
+            report.targets.extend(targets);
         }
     }
 
@@ -381,6 +410,9 @@ impl JobRunner {
                     true => maintainer.check_volume_incrementally(volume, name, verify_data).await,
                     false => maintainer.check_volume(volume, name, verify_data).await,
                 };
+                if check.report.problems.is_empty() {
+                    report.intact_volumes.insert(volume, check.parent);
+                }
                 report.log_volumes = check.logs.iter().map(|&log| (log, volume)).collect();
                 (report.check, report.logs) = (check.report, check.logs);
                 // Its GETs of maps and blocks were charged as they were sent.
@@ -404,8 +436,25 @@ impl JobRunner {
         report: &mut JobReport,
     ) -> Result<(), ApiError> {
         let (store, key) = (&self.maintainer.store, get_manifest_key(target.volume));
-        let Some(mut manifest) = read_record::<Manifest>(store, &key).await? else { return Ok(()) };
-        let is_created = self.scheduler.run_schedule(manifest.clone()).await?;
+        let Some(mut manifest) = read_unverified_record::<Manifest>(store, &key).await? else {
+            return Ok(());
+        };
+        let version = KnownVersion::read_version(store, &manifest).await?;
+        if version.is_none() {
+            manifest = read_manifest(store, target.volume).await?;
+        }
+        let edit = self.scheduler.plan_schedule(&manifest);
+        let next = edit.zip(manifest.last_collection).and_then(|(edit, record)| {
+            self.scheduler.plan_unchanged_commit(&manifest, Some(&edit), record)
+        });
+        let is_created = if let Some((next, version)) = next.zip(version)
+            && let has_new_snapshot = next.last_snapshot_id != manifest.last_snapshot_id
+            && self.scheduler.commit_unchanged(&manifest, next, version).await?.is_some()
+        {
+            has_new_snapshot
+        } else {
+            self.scheduler.run_schedule(manifest.clone()).await?
+        };
         report.schedule.created_snapshot_count = is_created.into();
         // The snapshot of this period can also come from the background scan, after the first read.
         if (is_created || self.scheduler.plan_schedule(&manifest).is_some())

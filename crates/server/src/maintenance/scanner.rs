@@ -1,42 +1,51 @@
-//! The periodic scan of the index and of the store, which finds maintenance work.
+//! The periodic listing of the index, which finds this server's share of the volumes, and the sweep
+//! of the store that follows it.
 //!
 //! A volume's owner maintains it. The [`Assignment`] selects the member that maintains an ownerless
-//! volume, and that finds an owner for a volume that needs one.
+//! volume, and that finds an owner for a volume that needs one. The pause between two listings grows
+//! with the index, so the rate of a server's LIST requests does not.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use snapdisk_catalog::has_recent_write_loss;
-use snapdisk_cluster::{Cluster, Membership, Node, Placement, Placer, VolumeRouter, VolumeTasks};
-use snapdisk_format::VolumeId;
+use snapdisk_cluster::{Cluster, Membership, Node, Placer};
 use snapdisk_format::catalog::{IndexEntry, SHARD_COUNT, VOLUMES_PREFIX, get_index_prefix};
-use snapdisk_format::keys::{ENTRY_COPIES_PREFIX, LOGS_PREFIX, get_manifest_key};
-use snapdisk_format::manifest::Manifest;
+use snapdisk_format::keys::{ENTRY_COPIES_PREFIX, LOGS_PREFIX};
+use snapdisk_format::manifest::Incarnation;
+use snapdisk_format::{Feature, VolumeId};
 use snapdisk_maintenance::Target;
 use snapdisk_records::ObjectError;
-use snapdisk_records::{Versioned, read_manifest, read_unverified_record};
 use snapdisk_runtime::RateLimiter;
 use snapdisk_store::ListedObject;
 
 use super::assignment::Assignment;
 use super::collector::BackgroundCollector;
 use super::config::MaintenanceConfig;
-use super::schedule::{SCHEDULE_SLOT_TIMEOUT, SnapshotScheduler};
+use super::schedule::SnapshotScheduler;
 use super::sweep::{find_logs, find_volumes, sweep_log};
+use super::visit_queue::VisitQueue;
+use super::visitor::VolumeVisitor;
+
+/// Each multiple of this many indexed volumes adds one scan interval to the pause between listings.
+const VOLUMES_PER_SCAN_INTERVAL: usize = 1000;
+/// Replaces [`VOLUMES_PER_SCAN_INTERVAL`] after a member has left, whose share has no server.
+const VOLUMES_PER_SCAN_INTERVAL_AFTER_DEPARTURE: usize = 4000;
+/// Each multiple of this many indexed volumes adds one page to the sweep of the volumes' objects.
+const VOLUMES_PER_SWEPT_PAGE: usize = 16_000;
+/// The volumes that are visited after each listing although no change of them was reported.
+const AUDITED_VOLUME_COUNT: usize = 4;
 
 pub(super) struct IndexScanner {
     node: Arc<Node>,
     membership: Arc<Membership>,
     placer: Arc<Placer>,
-    volume_router: Arc<VolumeRouter>,
     scheduler: Arc<SnapshotScheduler>,
     collector: Arc<BackgroundCollector>,
+    visitor: Arc<VolumeVisitor>,
+    visits: Arc<VisitQueue>,
     scan_interval: Duration,
-    scan_limiter: RateLimiter,
-    /// The volumes whose scheduled snapshot was overdue at their last visit.
-    overdue_volumes: Mutex<BTreeSet<VolumeId>>,
+    /// The visits of [`super::visit_queue::VisitCause::Timer`] share it.
+    pub scan_limiter: Arc<RateLimiter>,
 }
 
 impl IndexScanner {
@@ -44,24 +53,22 @@ impl IndexScanner {
         cluster: &Cluster,
         scheduler: Arc<SnapshotScheduler>,
         collector: Arc<BackgroundCollector>,
+        visitor: Arc<VolumeVisitor>,
+        visits: Arc<VisitQueue>,
         config: &MaintenanceConfig,
     ) -> Self {
-        let requests_per_second = config.idle_requests_per_second / 2.0;
+        let (runtime, rate) = (cluster.node.runtime.clone(), config.idle_requests_per_second / 2.0);
         Self {
             node: cluster.node.clone(),
             membership: cluster.membership.clone(),
             placer: cluster.placer.clone(),
-            volume_router: cluster.router.clone(),
             scheduler,
             collector,
+            visitor,
+            visits,
             scan_interval: config.scan_interval,
-            scan_limiter: RateLimiter::new(cluster.node.runtime.clone(), requests_per_second),
-            overdue_volumes: Mutex::default(),
+            scan_limiter: Arc::new(RateLimiter::new(runtime, rate)),
         }
-    }
-
-    pub fn list_overdue_volumes(&self) -> BTreeSet<VolumeId> {
-        self.overdue_volumes.lock().clone()
     }
 
     pub async fn scan_ownerless_volumes(&self) {
@@ -69,11 +76,16 @@ impl IndexScanner {
         // Each server starts its sweeps elsewhere.
         let mut cursors = [VOLUMES_PREFIX, LOGS_PREFIX, ENTRY_COPIES_PREFIX]
             .map(|prefix| Some(format!("{prefix}{}", VolumeId(runtime.random_u64()))));
-        let mut tasks = VolumeTasks::new(runtime, 1, SCHEDULE_SLOT_TIMEOUT);
+        let (mut volume_count, mut audit_cursor) = (0, VolumeId(0));
+        let mut members = self.membership.get_members();
         loop {
-            runtime.sleep(self.scan_interval).await;
+            self.wait_for_next_listing(volume_count, &members).await;
+            (volume_count, members) = (0, self.membership.get_members());
             let scan = async {
-                let indexed = self.scan_index(&mut tasks).await?;
+                let indexed = self.scan_index().await?;
+                volume_count = indexed.len();
+                audit_cursor = self.visits.schedule_next_visits(audit_cursor, AUDITED_VOLUME_COUNT);
+                self.audit_schedules(&indexed).await;
                 self.sweep_pages(&indexed, &mut cursors).await
             };
             if let Err(error) = scan.await {
@@ -82,24 +94,57 @@ impl IndexScanner {
         }
     }
 
-    /// Visits this server's share of the index, and returns all indexed volumes.
-    async fn scan_index(&self, tasks: &mut VolumeTasks) -> Result<BTreeSet<VolumeId>, ObjectError> {
-        let (mut indexed, mut unassigned) = (BTreeSet::new(), Vec::new());
-        let mut assignment =
-            Assignment::new(&self.node, &self.membership, &self.placer, self.scan_interval);
+    /// The last listing has found `volume_count` volumes, and has divided them among `members`.
+    async fn wait_for_next_listing(&self, volume_count: usize, members: &[Incarnation]) {
+        for interval_count in 1.. {
+            self.node.runtime.sleep(self.scan_interval).await;
+            let current = self.membership.get_members();
+            let has_left = |member: &Incarnation| {
+                current.binary_search_by_key(&member.log, |it| it.log).is_err()
+            };
+            let volumes_per_interval = match members.iter().any(has_left) {
+                true => VOLUMES_PER_SCAN_INTERVAL_AFTER_DEPARTURE,
+                false => VOLUMES_PER_SCAN_INTERVAL,
+            };
+            // Only a listing finds a volume that has never had an owner or an edit.
+            let has_period_elapsed = (self.scheduler.get_cluster_interval())
+                .is_some_and(|interval| self.scan_interval * interval_count >= interval);
+            if interval_count as usize > volume_count / volumes_per_interval
+                || has_period_elapsed
+                || !self.node.store.is_feature_active(Feature::ChangeReports)
+            {
+                return;
+            }
+        }
+    }
+
+    /// Makes all visits due whenever the times of the scheduled snapshots have changed.
+    pub async fn watch_schedule(&self) {
+        let mut previous = self.scheduler.read_timing();
+        loop {
+            self.node.runtime.sleep(self.scan_interval).await;
+            let timing = self.scheduler.read_timing();
+            if timing.differs_from(&previous) {
+                self.visits.schedule_next_visits(VolumeId(0), usize::MAX);
+                previous = timing;
+            }
+        }
+    }
+
+    /// Updates this server's share of the volumes. Returns all indexed volumes in ascending order.
+    async fn scan_index(&self) -> Result<Vec<VolumeId>, ObjectError> {
+        let (mut indexed, mut assigned) = (Vec::new(), Vec::new());
+        let mut assignment = Assignment::new(&self.node, &self.membership, &self.placer);
         for shard in 0..SHARD_COUNT {
             let mut cursor = None;
             loop {
                 let objects = self.list_next_page(&get_index_prefix(shard), &mut cursor).await?;
                 for entry in objects.iter().filter_map(|object| IndexEntry::parse_key(&object.key))
                 {
-                    indexed.insert(entry.volume);
-                    if !assignment.is_assigned(entry.volume).await {
-                        unassigned.push(entry.volume);
-                    } else if let Err(error) =
-                        self.visit_volume(&entry, &mut assignment, tasks).await
-                    {
-                        tracing::warn!(volume = entry.name, %error, "cannot maintain a volume");
+                    indexed.push(entry.volume);
+                    if assignment.is_assigned(entry.volume).await {
+                        assigned.push(entry.volume);
+                        self.visits.add_listed_volume(entry);
                     }
                 }
                 if cursor.is_none() {
@@ -107,113 +152,42 @@ impl IndexScanner {
                 }
             }
         }
-        self.collector.retain_collection_times(&indexed);
-        self.audit_schedules(&unassigned).await;
-        self.overdue_volumes.lock().retain(|volume| indexed.contains(volume));
+        indexed.sort_unstable();
+        assigned.sort_unstable();
+        self.visits.retain_volumes(|id| assigned.binary_search(&id).is_ok());
+        let is_indexed = |id| indexed.binary_search(&id).is_ok();
+        self.collector.retain_collection_times(is_indexed);
+        self.scheduler.retain_scanned_volumes(is_indexed);
         Ok(indexed)
     }
 
     /// Reads one random volume of the other members' shares, and those that were overdue. So a
     /// share that nobody maintains is reported too.
-    async fn audit_schedules(&self, unassigned: &[VolumeId]) {
-        let sample_index = self.node.runtime.random_u64().checked_rem(unassigned.len() as u64);
-        let overdue = self.overdue_volumes.lock().clone();
-        for (index, &volume) in (0..).zip(unassigned) {
-            if Some(index) == sample_index || overdue.contains(&volume) {
-                // The member that maintains the volume reports an error.
-                drop(self.scan_manifest(volume).await);
-            }
-        }
-    }
-
-    /// The result may be a rolled-back version, so it only selects the work.
-    async fn scan_manifest(
-        &self,
-        volume: VolumeId,
-    ) -> Result<Option<Versioned<Manifest>>, ObjectError> {
-        self.scan_limiter.acquire_tokens(1).await;
-        let key = get_manifest_key(volume);
-        let manifest = match read_unverified_record::<Manifest>(&self.node.store, &key).await {
-            // The collector reports it or, if the volume is deleted, replaces it.
-            Err(ObjectError::Corrupt { .. }) => None,
-            result => result?,
-        };
-        self.record_scanned_schedule(volume, manifest.as_deref());
-        Ok(manifest)
-    }
-
-    /// `manifest` is `None` if it is damaged, which the volume's collection reports.
-    fn record_scanned_schedule(&self, volume: VolumeId, manifest: Option<&Manifest>) {
-        let overdue = manifest.filter(|manifest| self.scheduler.is_snapshot_overdue(manifest));
-        let scanned = &mut self.overdue_volumes.lock();
-        if let Some(manifest) = overdue {
-            tracing::warn!(volume = manifest.name, "a scheduled snapshot is overdue");
-            scanned.insert(volume);
-        } else {
-            scanned.remove(&volume);
-        }
-    }
-
-    async fn visit_volume(
-        &self,
-        entry: &IndexEntry,
-        assignment: &mut Assignment<'_>,
-        tasks: &mut VolumeTasks,
-    ) -> Result<(), ObjectError> {
-        let volume = entry.volume;
-        let Some(manifest) = self.scan_manifest(volume).await? else {
-            self.collector.enqueue_target(Target::new(volume, Some(entry.name.clone())), true);
-            return Ok(());
-        };
-        if let Some(owner) = &manifest.owner {
-            if !assignment.is_available(owner).await {
-                tasks.start_task(volume, self.assign_owner(volume)).await;
-            }
-        } else if manifest.attachment.is_some() {
-            // Only an owner measures the absence of a gateway.
-            self.node.runtime.mark_coverage("ownerless_attachment_found");
-            tasks.start_task(volume, self.assign_owner(volume)).await;
-        } else {
-            self.collector.enqueue_if_due(&manifest);
-            if self.scheduler.plan_schedule(&manifest).is_some() {
+    async fn audit_schedules(&self, indexed: &[VolumeId]) {
+        let mut volumes = self.scheduler.list_overdue_scanned_volumes();
+        let sample_index = self.node.runtime.random_u64().checked_rem(indexed.len() as u64);
+        volumes.extend(sample_index.map(|index| indexed[index as usize]));
+        for volume in volumes {
+            if !self.visits.contains_volume(volume) {
                 self.scan_limiter.acquire_tokens(1).await;
-                let manifest = read_manifest(&self.node.store, volume).await?;
-                tasks
-                    .start_task(
-                        volume,
-                        self.scheduler.clone().run_background_schedule(manifest.into()),
-                    )
-                    .await;
-            } else if has_recent_write_loss(&manifest) {
-                tasks.start_task(volume, self.assign_owner(volume)).await;
-            }
-        }
-        Ok(())
-    }
-
-    fn assign_owner(&self, volume: VolumeId) -> impl Future<Output = ()> + use<> {
-        let (node, router) = (self.node.clone(), self.volume_router.clone());
-        async move {
-            let location = router.locate_volume(volume, Placement::LightlyLoaded);
-            match node.runtime.timeout(node.config.request_timeout, location).await {
-                Ok(Ok(_)) => {}
-                Ok(Err(error)) => {
-                    tracing::warn!(%volume, %error, "cannot assign an owner to a volume")
-                }
-                Err(error) => tracing::warn!(%volume, %error, "cannot assign an owner to a volume"),
+                // The member that maintains the volume reports an error.
+                drop(self.visitor.scan_manifest(volume).await);
             }
         }
     }
 
-    /// Continues the sweeps of all volumes' and all logs' objects, by one page each.
+    /// Continues the sweeps of all volumes' and all logs' objects.
     async fn sweep_pages(
         &self,
-        indexed: &BTreeSet<VolumeId>,
+        indexed: &[VolumeId],
         [volume_cursor, log_cursor, copy_cursor]: &mut [Option<String>; 3],
     ) -> Result<(), ObjectError> {
-        let volumes = find_volumes(&self.list_next_page(VOLUMES_PREFIX, volume_cursor).await?);
-        for &volume in volumes.difference(indexed) {
-            self.collector.enqueue_target(Target::new(volume, None), false);
+        for _ in 0..=indexed.len() / VOLUMES_PER_SWEPT_PAGE {
+            for volume in find_volumes(&self.list_next_page(VOLUMES_PREFIX, volume_cursor).await?) {
+                if indexed.binary_search(&volume).is_err() {
+                    self.collector.enqueue_target(Target::new(volume, None), false);
+                }
+            }
         }
         let mut objects = self.list_next_page(LOGS_PREFIX, log_cursor).await?;
         objects.extend(self.list_next_page(ENTRY_COPIES_PREFIX, copy_cursor).await?);

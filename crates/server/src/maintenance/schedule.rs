@@ -9,10 +9,11 @@ use snapdisk_api::ApiError;
 use snapdisk_catalog::schedule::ScheduleState;
 use snapdisk_catalog::{Edit, Router};
 use snapdisk_cluster::{Cluster, Node, SettingsManager, VolumeTasks};
-use snapdisk_format::VolumeId;
 use snapdisk_format::keys::get_manifest_key;
-use snapdisk_format::manifest::{Manifest, VolumeState};
-use snapdisk_records::Versioned;
+use snapdisk_format::manifest::write_loss::Committer;
+use snapdisk_format::manifest::{CollectionRecord, Manifest, Schedule, VolumeState};
+use snapdisk_format::{Feature, VolumeId};
+use snapdisk_records::{KnownVersion, ManifestCommit, ObjectError, Versioned};
 use snapdisk_runtime::Instant;
 
 use crate::edit_router::EditRouter;
@@ -22,6 +23,30 @@ pub(super) const SCHEDULE_SLOT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A smaller step of the wall clock is an ordinary correction.
 const MAX_CLOCK_STEP: Duration = Duration::from_secs(60);
 const EXPIRY_SUSPENSION: Duration = Duration::from_secs(24 * 3600);
+
+/// The expired snapshots that free no space are dropped together once there are this many.
+const MAX_EXPIRY_BATCH_SIZE: usize = 64;
+
+/// Expired snapshots count against the limit of snapshots, so they may use only 1% of it.
+pub(super) fn compute_garbage_digest(node: &Node, manifest: &Manifest) -> u64 {
+    let batch_size = MAX_EXPIRY_BATCH_SIZE.min(node.engine_config.max_snapshot_count / 100);
+    manifest.compute_garbage_digest(batch_size)
+}
+
+/// The inputs that determine the times of all scheduled snapshots on the monotonic clock.
+pub(super) struct ScheduleTiming {
+    cluster_schedule: Schedule,
+    instant: Instant,
+    unix_time: Duration,
+}
+
+impl ScheduleTiming {
+    pub fn differs_from(&self, earlier: &Self) -> bool {
+        let expected_time = earlier.unix_time + (self.instant - earlier.instant);
+        self.cluster_schedule != earlier.cluster_schedule
+            || self.unix_time.abs_diff(expected_time) > MAX_CLOCK_STEP
+    }
+}
 
 /// Compares the wall clock with the monotonic clock. A clock that kept jumping to new periods
 /// would otherwise replace a volume's history, one snapshot for each jump.
@@ -59,6 +84,8 @@ pub(super) struct SnapshotScheduler {
     clock: Mutex<ClockMonitor>,
     /// The owned volumes whose scheduled snapshot was overdue at the last scan.
     overdue_volumes: Mutex<BTreeSet<VolumeId>>,
+    /// The volumes whose scheduled snapshot was overdue at the last read of their manifest.
+    overdue_scanned_volumes: Mutex<BTreeSet<VolumeId>>,
 }
 
 impl SnapshotScheduler {
@@ -71,11 +98,58 @@ impl SnapshotScheduler {
             owned_scan_interval,
             clock: Mutex::new(ClockMonitor::new(runtime.now(), runtime.get_unix_time())),
             overdue_volumes: Mutex::default(),
+            overdue_scanned_volumes: Mutex::default(),
         }
     }
 
-    pub fn list_overdue_volumes(&self) -> BTreeSet<VolumeId> {
-        self.overdue_volumes.lock().clone()
+    pub fn count_overdue_volumes(&self) -> usize {
+        self.list_overdue_scanned_volumes().union(&self.overdue_volumes.lock()).count()
+    }
+
+    pub fn list_overdue_scanned_volumes(&self) -> BTreeSet<VolumeId> {
+        self.overdue_scanned_volumes.lock().clone()
+    }
+
+    pub fn retain_scanned_volumes(&self, is_kept: impl Fn(VolumeId) -> bool) {
+        self.overdue_scanned_volumes.lock().retain(|&volume| is_kept(volume));
+    }
+
+    /// `manifest` is `None` if it is damaged, which the volume's collection reports.
+    pub fn record_scanned_schedule(&self, volume: VolumeId, manifest: Option<&Manifest>) {
+        let overdue = manifest.filter(|manifest| self.is_snapshot_overdue(manifest));
+        let scanned = &mut self.overdue_scanned_volumes.lock();
+        if let Some(manifest) = overdue {
+            tracing::warn!(volume = manifest.name, "a scheduled snapshot is overdue");
+            scanned.insert(volume);
+        } else {
+            scanned.remove(&volume);
+        }
+    }
+
+    pub fn read_timing(&self) -> ScheduleTiming {
+        ScheduleTiming {
+            cluster_schedule: self.settings.get_cluster_schedule(),
+            instant: self.node.runtime.now(),
+            unix_time: self.node.runtime.get_unix_time(),
+        }
+    }
+
+    /// Returns `None` if the cluster's schedule is off.
+    pub fn get_cluster_interval(&self) -> Option<Duration> {
+        let interval_seconds = self.settings.get_cluster_schedule().interval_seconds;
+        (interval_seconds > 0).then(|| Duration::from_secs(interval_seconds))
+    }
+
+    /// Returns the time until the first run that follows `earlier_unix_time`, or `None` without a schedule.
+    pub fn get_time_to_next_run(
+        &self,
+        manifest: &Manifest,
+        earlier_unix_time: Duration,
+    ) -> Option<Duration> {
+        let schedule = self.settings.get_cluster_schedule();
+        let state = ScheduleState::new(manifest, schedule, earlier_unix_time.as_secs())?;
+        let run_time = Duration::from_secs(state.find_next_run_time());
+        Some(run_time.saturating_sub(self.node.runtime.get_unix_time()))
     }
 
     /// Independent of the collections, since a compaction may take many snapshot intervals.
@@ -99,7 +173,7 @@ impl SnapshotScheduler {
         }
     }
 
-    pub async fn run_background_schedule(self: Arc<Self>, manifest: Arc<Versioned<Manifest>>) {
+    async fn run_background_schedule(self: Arc<Self>, manifest: Arc<Versioned<Manifest>>) {
         if let Err(error) = self.run_schedule((*manifest).clone()).await
             && !error.is_retryable()
         {
@@ -107,7 +181,7 @@ impl SnapshotScheduler {
         }
     }
 
-    pub fn is_snapshot_overdue(&self, manifest: &Manifest) -> bool {
+    fn is_snapshot_overdue(&self, manifest: &Manifest) -> bool {
         let Some(Edit::RunSchedule { cluster_schedule, unix_seconds, .. }) =
             self.plan_schedule(manifest)
         else {
@@ -134,6 +208,52 @@ impl SnapshotScheduler {
             store_unix_seconds,
             is_expiry_enabled,
         })
+    }
+
+    /// Returns the successor of `manifest` with `edit` and `record`, if the volume is ownerless and
+    /// neither manifest differs from the collected one in a root. That collection has saved the copy
+    /// of the snapshots, which therefore has all of their contents and needs no update.
+    pub fn plan_unchanged_commit(
+        &self,
+        manifest: &Manifest,
+        edit: Option<&Edit>,
+        record: CollectionRecord,
+    ) -> Option<Manifest> {
+        let Node { runtime, store, engine_config, .. } = &*self.node;
+        let mut next = manifest.clone();
+        if let Some(edit) = edit {
+            edit.apply_with_limit(runtime, &mut next, engine_config.max_snapshot_count).ok()?;
+        }
+        if store.is_feature_active(Feature::MaintenanceRecords) {
+            next.last_collection = Some(record);
+        }
+        let is_unchanged = |it: &Manifest| compute_garbage_digest(&self.node, it) == record.digest;
+        (manifest.owner.is_none()
+            && manifest.attachment.is_none()
+            && next != *manifest
+            && is_unchanged(manifest)
+            && is_unchanged(&next))
+        .then_some(next)
+    }
+
+    /// Stores a result of [`Self::plan_unchanged_commit`]. See [`KnownVersion::swap_manifest`].
+    pub async fn commit_unchanged(
+        &self,
+        manifest: &Versioned<Manifest>,
+        next: Manifest,
+        version: KnownVersion,
+    ) -> Result<Option<KnownVersion>, ObjectError> {
+        let Node { runtime, store, .. } = &*self.node;
+        let has_new_snapshot = next.last_snapshot_id != manifest.last_snapshot_id;
+        let commit =
+            ManifestCommit::prepare(manifest, next, runtime.random_u64(), Committer::NonOwner)?;
+        let version = version.swap_manifest(store, &commit).await?;
+        if version.is_some() && has_new_snapshot {
+            runtime.mark_coverage("unchanged_volume_snapshotted");
+            runtime.record_event(&crate::events::SCHEDULED_SNAPSHOT_CREATED);
+            self.record_scanned_schedule(manifest.id, None);
+        }
+        Ok(version)
     }
 
     /// Returns whether a snapshot was created.

@@ -94,9 +94,8 @@ fn request_above_the_size_limit_of_a_call_fails_without_a_retry() {
     });
 }
 
-/// An open bug: a compaction's checkpoint is refused before the replay, and is not repeated.
+/// The owner refuses a compaction's checkpoint before the replay.
 #[test]
-#[should_panic(expected = "gc has failed because of a pending replay")]
 fn gc_outlasts_a_gateway_replay() {
     let configure = |config: &mut ServerConfig| config.object_cache.is_compression_enabled = false;
     run_configured_cluster(3, configure, async |cluster| {

@@ -638,9 +638,8 @@ fn attempt_that_reads_its_name_record_after_the_loss_of_its_outcome_has_no_effec
     });
 }
 
-/// An open bug: after any problem, each fork is checked in full, with a listing of every ancestor.
+/// The full check of a fork lists every ancestor, so only the descendants of damage get one.
 #[test]
-#[should_panic(expected = "the listings of a check grow faster than the fork depth")]
 fn cost_of_a_check_that_finds_damage_is_linear_in_the_fork_depth() {
     run_cluster(1, async |cluster| {
         let damaged = cluster.create_volume("damaged").await.id;

@@ -1,5 +1,6 @@
 //! Failures at peak load, through gateways, on a sharded store of limited bandwidth.
 
+mod attachments;
 mod known_issues;
 mod rebalancing;
 

@@ -45,5 +45,6 @@ mod sole_writer;
 mod stopped_clocks;
 mod temporary;
 mod unattended;
+mod unchanged_volumes;
 mod upload_pacing;
 mod use_in_transitions;

@@ -115,6 +115,7 @@ fn owned_and_ownerless_volumes_get_scheduled_snapshots_that_expire() {
     let configure = |config: &mut ServerConfig| {
         shorten_intervals(config);
         config.maintenance.schedule = Schedule { interval_seconds: 10, retention_seconds: 30 };
+        config.maintenance.unchanged_collection_interval = Duration::from_secs(3);
     };
     run_configured_cluster(2, configure, async |cluster| {
         let _client = cluster.connect_new_volumes(0, 1).await;

@@ -737,12 +737,13 @@ impl Round<'_> {
         .await
     }
 
-    /// The store loses the fork's index entry, so that only the returned pin protects its data.
+    /// The store loses the fork's index entry and its child entry, so that only the returned pin protects its data.
     async fn create_unindexed_fork(&self) -> Option<Pin> {
         self.fork_snapshot().await?;
         let fork = self.cluster.store.find_manifest(&self.get_fork_name())?;
         let key = IndexEntry { name: self.get_fork_name(), volume: fork.id }.get_key();
-        self.cluster.store.get_memory_store().delete(&[key]).await.ok()?;
+        let keys = [key, fork.get_origin_pin()?.get_child_entry_key()];
+        self.cluster.store.get_memory_store().delete(&keys).await.ok()?;
         fork.get_origin_pin()
     }
 

@@ -109,6 +109,7 @@ fn deleted_snapshot_is_served_until_its_gateway_ends_and_is_then_reclaimed() {
                 assert!(count_objects(cluster, "/segments/") < segment_count);
                 assert_eq!(count_objects(cluster, "/holds/"), 0);
                 assert_eq!(cluster.count_index_entries(), 1);
+                assert_eq!(cluster.get_event_count("snapshot_readers_queried"), 0);
             },
         );
     }

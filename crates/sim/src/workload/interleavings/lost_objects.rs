@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use snapdisk_api::{CreateSnapshotRequest, DeleteVolumeRequest, GcRequest, PageRequest};
-use snapdisk_format::catalog::{get_name_key, get_origin_marker_key};
+use snapdisk_format::catalog::get_name_key;
 use snapdisk_format::envelope::{Record, VersionRecord};
 use snapdisk_format::keys;
 use snapdisk_store::{Operation, PutCondition, StoreBackend};
@@ -24,7 +24,6 @@ impl Round<'_> {
         self.create_overwritten_snapshot().await?;
         self.fork_snapshot().await?;
         let fork = cluster.store.find_manifest(&self.get_fork_name())?;
-        self.read_marker(&get_origin_marker_key(fork.id, fork.get_origin_pin())).await?;
         cluster.store.get_memory_store().delete(&fork.get_origin_pin()?.get_keys()).await.ok()?;
         let manifest_key = keys::get_manifest_key(fork.id);
         if random.draw_bool(0.5) {
