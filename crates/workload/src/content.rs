@@ -3,9 +3,13 @@
 //! Each aligned 512-byte sector begins with the tag and its own offset, so a sector that is stale,
 //! misplaced or damaged can be told apart without any record of the writes.
 
+mod file_corpus;
+
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+
+use crate::BLOCK_BYTES;
 
 const SECTOR_BYTES: usize = 512;
 const WORD_BYTES: usize = 8;
@@ -18,6 +22,8 @@ pub enum Pattern {
     /// The second half of each sector repeats one word.
     HalfCompressible,
     Incompressible,
+    /// Each block has many short repetitions, so it compresses as slowly as real files.
+    FileLike,
 }
 
 /// The data of one write, at whichever offsets it covers.
@@ -57,16 +63,17 @@ impl Content {
         let sector_offset = offset - start as u64;
         let seed = mix(mix(self.tag) ^ sector_offset);
         let mut sector = [0; SECTOR_BYTES];
-        let (words, _) = sector.as_chunks_mut::<WORD_BYTES>();
-        let random_word_count = match self.pattern {
-            Pattern::HalfCompressible => words.len() / 2,
-            Pattern::Incompressible => words.len(),
-        };
-        let (random_words, repeated_words) = words.split_at_mut(random_word_count);
-        for (index, word) in random_words.iter_mut().enumerate() {
-            *word = mix(seed.wrapping_add(index as u64)).to_le_bytes();
+        match self.pattern {
+            Pattern::HalfCompressible => fill_sector(&mut sector, seed, SECTOR_BYTES / 2),
+            Pattern::Incompressible => fill_sector(&mut sector, seed, SECTOR_BYTES),
+            Pattern::FileLike => {
+                let block_seed = mix(mix(self.tag) ^ (sector_offset / BLOCK_BYTES));
+                let block = file_corpus::select_bytes(block_seed, BLOCK_BYTES as usize);
+                let start = (sector_offset % BLOCK_BYTES) as usize;
+                sector.copy_from_slice(&block[start..][..SECTOR_BYTES]);
+            }
         }
-        repeated_words.fill(seed.to_le_bytes());
+        let (words, _) = sector.as_chunks_mut::<WORD_BYTES>();
         // Three Feistel rounds make the header incompressible and keep it decodable.
         let middle = sector_offset ^ mix(self.tag);
         let first = self.tag ^ mix(middle);
@@ -82,12 +89,22 @@ impl Content {
         let middle = u64::from_le_bytes(words[1]) ^ mix(first);
         let tag = first ^ mix(middle);
         let offset = middle ^ mix(tag);
-        [Pattern::HalfCompressible, Pattern::Incompressible]
+        [Pattern::HalfCompressible, Pattern::Incompressible, Pattern::FileLike]
             .map(|pattern| Self { tag, pattern })
             .into_iter()
             .find(|content| content.generate_sector(offset) == (*sector, 0))
             .map(|content| (content, offset))
     }
+}
+
+/// Writes `random_bytes` of random words, and then repeats one word.
+fn fill_sector(sector: &mut Sector, seed: u64, random_bytes: usize) {
+    let (words, _) = sector.as_chunks_mut::<WORD_BYTES>();
+    let (random_words, repeated_words) = words.split_at_mut(random_bytes / WORD_BYTES);
+    for (index, word) in random_words.iter_mut().enumerate() {
+        *word = mix(seed.wrapping_add(index as u64)).to_le_bytes();
+    }
+    repeated_words.fill(seed.to_le_bytes());
 }
 
 pub(crate) fn is_zero(data: &[u8]) -> bool {
@@ -162,13 +179,16 @@ mod tests {
 
     #[test]
     fn any_flipped_byte_or_wrong_offset_is_detected() {
-        let data = CONTENT.generate(8192, 1024);
-        assert!(is_generated(8192, &data));
-        assert!(!is_generated(4096, &data));
-        for index in 0..data.len() {
-            let mut damaged = data.clone();
-            damaged[index] ^= 1;
-            assert!(!CONTENT.matches(8192, &damaged) && !is_generated(8192, &damaged));
+        for content in [CONTENT, Content { pattern: Pattern::FileLike, ..CONTENT }] {
+            let data = content.generate(8192, 1024);
+            assert!(is_generated(8192, &data));
+            assert!(!is_generated(4096, &data));
+            assert!(!Content { tag: 8, ..content }.matches(8192 + 100, &data[100..200]));
+            for index in 0..data.len() {
+                let mut damaged = data.clone();
+                damaged[index] ^= 1;
+                assert!(!content.matches(8192, &damaged) && !is_generated(8192, &damaged));
+            }
         }
     }
 
@@ -179,5 +199,6 @@ mod tests {
         };
         assert!((2048..2400).contains(&get_compressed_length(Pattern::HalfCompressible)));
         assert!(get_compressed_length(Pattern::Incompressible) >= 4096);
+        assert!((2000..2600).contains(&get_compressed_length(Pattern::FileLike)));
     }
 }

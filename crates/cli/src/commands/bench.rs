@@ -103,6 +103,9 @@ struct Options {
     /// Write incompressible instead of half-compressible data
     #[arg(long, global = true)]
     incompressible: bool,
+    /// Write data that compresses as slowly as programs and source files
+    #[arg(long, global = true, conflicts_with = "incompressible")]
+    file_like: bool,
     /// Finally read back and check everything that was written
     #[arg(long, global = true)]
     verify: bool,

@@ -121,9 +121,10 @@ impl<'a> Run<'a> {
         let options = self.options;
         let config = TargetConfig {
             connection_count: self.plan.connection_count,
-            pattern: match options.incompressible {
-                true => Pattern::Incompressible,
-                false => Pattern::HalfCompressible,
+            pattern: match (options.incompressible, options.file_like) {
+                (true, _) => Pattern::Incompressible,
+                (_, true) => Pattern::FileLike,
+                _ => Pattern::HalfCompressible,
             },
             is_filled: options.existing,
             max_span_bytes: self.plan.max_span_bytes,
