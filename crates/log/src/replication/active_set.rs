@@ -144,7 +144,7 @@ impl ActiveSet {
     }
 
     /// Sends the records that the set lacks, as far as the window allows.
-    pub fn send_records(&mut self, log: &Log, backlog: &Backlog) {
+    pub fn send_records(&mut self, log: &Log, backlog: &mut Backlog) {
         // A new set starts with all unstored records, since a tail must continue the entries.
         let mut number = self.streamed_end.unwrap_or(backlog.get_start());
         while number < backlog.get_end()
@@ -166,6 +166,7 @@ impl ActiveSet {
                 }
                 stream.append(number, record.clone().unwrap_or_default());
             }
+            record.into_iter().for_each(|record| backlog.retain_record(number, record));
             number.0 += 1;
             self.streamed_end = Some(number);
         }

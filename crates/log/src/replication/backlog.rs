@@ -1,15 +1,21 @@
 //! The records of a replicated log that are not stored yet, and their division into entries.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use snapdisk_format::{EntryNumber, RecordNumber};
+use bytes::Bytes;
+use snapdisk_format::{EntryNumber, LogId, RecordNumber};
 use snapdisk_runtime::Instant;
 
+use super::encoded_blocks::EncodedBlocks;
 use crate::handle::{Log, SourcedBatch};
 use crate::interface::{BatchContent, InlineBlocks, LogBatch};
+
+/// The limit for streamed records that are kept for their entries. It covers two full entries of
+/// typical data. The blocks of further records are compressed a second time.
+const MAX_RETAINED_BYTES: usize = 4 << 20;
 
 /// The write buffer bounds it, and the replica disk its evicted records.
 #[derive(Default)]
@@ -26,6 +32,9 @@ pub(super) struct Backlog {
     evicted: Range<RecordNumber>,
     /// The records that an entry in flight contains, and whose blocks may still be in memory too.
     encoded: Range<RecordNumber>,
+    /// Some of the streamed records of `entries`, so that the writer need not compress their blocks.
+    retained_records: BTreeMap<RecordNumber, Bytes>,
+    retained_bytes: usize,
 }
 
 pub(super) struct PendingEntry {
@@ -82,17 +91,47 @@ impl Backlog {
         }
     }
 
+    /// Keeps the streamed form of record `number`, unless the writer has taken its entry.
+    pub fn retain_record(&mut self, number: RecordNumber, record: Bytes) {
+        if self.entries.front().is_some_and(|entry| entry.start <= number)
+            && self.retained_bytes + record.len() <= MAX_RETAINED_BYTES
+        {
+            self.retained_bytes += record.len();
+            // A new set streams the records of the previous one again.
+            let previous = self.retained_records.insert(number, record);
+            self.retained_bytes -= previous.map_or(0, |record| record.len());
+        }
+    }
+
+    fn take_retained_record(&mut self, number: RecordNumber) -> Option<Bytes> {
+        let record = self.retained_records.remove(&number)?;
+        self.retained_bytes -= record.len();
+        Some(record)
+    }
+
     /// Returns the batches of entry `number`, and the end of their records. Returns `None` if one
     /// of them has been evicted since the writer found the entry due.
-    pub fn take_entry(&mut self, number: EntryNumber) -> Option<(Vec<SourcedBatch>, RecordNumber)> {
+    pub fn take_entry(
+        &mut self,
+        log: LogId,
+        number: EntryNumber,
+    ) -> Option<(Vec<SourcedBatch>, RecordNumber)> {
         if !self.get_reload_range().is_empty() {
             return None;
         }
         let PendingEntry { start, end, .. } = self.entries.pop_front()?;
         assert_eq!(number, self.first_entry, "entries must be taken in order");
         self.first_entry = number.add_entries(1);
-        let records = self.records.range(self.get_index(start)..self.get_index(end));
-        Some((records.map(|(batch, _)| batch.clone()).collect(), end))
+        let take_batch = |number| {
+            let ((source, mut batch), _) = self.records[self.get_index(number)].clone();
+            if let Some(record) = self.take_retained_record(number)
+                && let BatchContent::Inline { blocks, .. } = &mut batch.content
+            {
+                *blocks = Arc::new(EncodedBlocks::new(log, record, blocks.clone()));
+            }
+            (source, batch)
+        };
+        Some(((start.0..end.0).map(RecordNumber).map(take_batch).collect(), end))
     }
 
     pub fn mark_records_encoded(&mut self, end: RecordNumber) {
@@ -166,6 +205,7 @@ impl Backlog {
         reloaded: Vec<(RecordNumber, Arc<dyn InlineBlocks>)>,
     ) {
         for (number, reloaded_blocks) in reloaded {
+            self.take_retained_record(number);
             let index = self.get_index(number);
             let ((_, batch), _) = &mut self.records[index];
             if let BatchContent::Inline { blocks, .. } = &mut batch.content {

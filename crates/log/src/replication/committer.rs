@@ -160,7 +160,7 @@ impl Committer {
     /// changes the set may be unresolved.
     pub fn activate_set(&self, mut set: ActiveSet) {
         let mut state = self.state.lock();
-        set.send_records(&self.log, &state.backlog);
+        set.send_records(&self.log, &mut state.backlog);
         self.log.ownership.set_grant_expiry(set.get_grant_expiry());
         set.advance_confirmation(&self.log);
         state.own_replica = Some(set.get_own_replica().clone());
@@ -374,7 +374,7 @@ impl EntryQueue for Committer {
     }
 
     fn take_entry(&self, number: EntryNumber) -> Option<(Vec<SourcedBatch>, RecordNumber)> {
-        self.state.lock().backlog.take_entry(number)
+        self.state.lock().backlog.take_entry(self.log.get_id(), number)
     }
 
     fn mark_records_encoded(&self, end: RecordNumber) {

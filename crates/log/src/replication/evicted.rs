@@ -4,13 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
-use snapdisk_format::block::ObjectBuilder;
 use snapdisk_format::log::{BatchLayout, EntryMetadata};
-use snapdisk_format::replication::copy_record;
 use snapdisk_format::{DecodeError, EntryNumber, LogId, RecordNumber, keys};
 use snapdisk_replica::{ReplicaError, ReplicaStream};
 
+use super::encoded_blocks::EncodedBlocks;
 use crate::interface::{EvictedBlocks, InlineBlocks};
 
 /// A durable record of the owner's replica.
@@ -28,14 +26,6 @@ struct RecordReader {
     replica: std::sync::Weak<ReplicaStream>,
 }
 
-/// An evicted record that has been read again, for its entry.
-struct ReloadedBlocks {
-    log: LogId,
-    /// Freed once the entry is encoded. No set streams it again, since it was acknowledged.
-    record: Mutex<Bytes>,
-    original: Arc<dyn InlineBlocks>,
-}
-
 impl EvictedRecord {
     pub fn evict_blocks(self) {
         let Self { log, number, replica, blocks } = self;
@@ -45,8 +35,9 @@ impl EvictedRecord {
     pub async fn reload_blocks(
         self,
     ) -> Result<(RecordNumber, Arc<dyn InlineBlocks>), ReplicaError> {
-        let record = Mutex::new(self.replica.read_record(self.number).await?);
-        Ok((self.number, Arc::new(ReloadedBlocks { log: self.log, record, original: self.blocks })))
+        let record = self.replica.read_record(self.number).await?;
+        // No set streams the result, since the record was acknowledged.
+        Ok((self.number, Arc::new(EncodedBlocks::new(self.log, record, self.blocks))))
     }
 }
 
@@ -56,19 +47,6 @@ impl EvictedBlocks for RecordReader {
             let record = self.replica.upgrade()?.read_record(self.number).await.ok()?;
             Some((decode_layout(self.log, &record).ok()?, record))
         })
-    }
-}
-
-impl InlineBlocks for ReloadedBlocks {
-    fn append_to_object(&self, builder: &mut ObjectBuilder) -> BatchLayout {
-        let record = std::mem::take(&mut *self.record.lock());
-        let batch =
-            copy_record(self.log, &record, builder).ok().and_then(|mut batches| batches.pop());
-        batch.expect("the replica has verified a record that this log encoded").layout
-    }
-
-    fn mark_stored(&self, layout: &BatchLayout) {
-        self.original.mark_stored(layout);
     }
 }
 

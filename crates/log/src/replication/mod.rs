@@ -3,6 +3,7 @@
 mod active_set;
 mod backlog;
 mod committer;
+mod encoded_blocks;
 mod evicted;
 mod interface;
 mod peer_lag;
