@@ -20,9 +20,7 @@ mod volume;
 use anyhow::Result;
 
 use crate::client::ClientOptions;
-use crate::process::{
-    pin_sleeping_workers, run_multi_threaded, run_single_threaded, run_with_workers,
-};
+use crate::process::{pin_busy_workers, run_multi_threaded, run_single_threaded, run_with_workers};
 
 /// Network block devices with snapshots and forks, stored in an object store.
 #[derive(clap::Parser)]
@@ -82,7 +80,7 @@ impl Command {
             Self::Dev(arguments) => run_single_threaded(dev::run(arguments)),
             Self::Store(arguments) => run_multi_threaded(store::run(arguments)),
             Self::Server(arguments) => {
-                run_with_workers(pin_sleeping_workers, server::run(*arguments, options))
+                run_with_workers(pin_busy_workers, server::run(*arguments, options))
             }
             Self::Volume(command) => run_single_threaded(volume::run(command, options)),
             Self::Snapshot(command) => run_single_threaded(snapshot::run(command, options)),

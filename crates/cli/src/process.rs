@@ -16,7 +16,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
-pub use self::affinity::pin_sleeping_workers;
+pub use self::affinity::pin_busy_workers;
 use self::log_writer::LogWriter;
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);

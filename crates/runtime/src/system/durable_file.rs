@@ -11,6 +11,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
+use rustix::thread::{sched_getaffinity, sched_setaffinity};
 use tokio::task::spawn_blocking;
 
 use super::disk::open_exclusive_file;
@@ -112,6 +113,9 @@ impl DurableFile for SystemDurableFile {
         let thread = std::thread::Builder::new().name("replica-writer".to_owned());
         let run_writer = move || {
             IS_WRITER_THREAD.set(true);
+            // The caller may be pinned to one CPU, unlike the main thread. A failure costs only latency.
+            _ = sched_getaffinity(Some(rustix::process::getpid()))
+                .and_then(|cpus| sched_setaffinity(None, &cpus));
             handle.block_on(remote);
         };
         thread.spawn(run_writer).expect("cannot start the replica writer thread");
