@@ -1,5 +1,7 @@
 //! A server's memory does not grow with the number of requests that wait.
 
+mod limit;
+
 use std::time::Duration;
 
 use bytes::Bytes;
