@@ -112,6 +112,24 @@ impl Client {
         }
     }
 
+    /// Sends the READ `request`, and calls `accept_data` before it allocates memory for a reply of
+    /// one structured chunk. If that returns false, the data is discarded and the response is
+    /// [`Response::Done`].
+    pub fn send_filtered_read(
+        &self,
+        request: Request,
+        accept_data: impl FnOnce() -> bool + Send + 'static,
+    ) -> PendingResponse {
+        let (sender, receiver) = oneshot::channel();
+        let on_reply = Box::new(move |result| drop(sender.send(result)));
+        if let Some(cookie) = self.outstanding.insert(request, on_reply) {
+            self.outstanding.set_data_filter(cookie, Box::new(accept_data));
+            // If the task has ended, it fails every outstanding request.
+            let _ = self.sender.send((cookie, request, Bytes::new()));
+        }
+        PendingResponse(receiver)
+    }
+
     pub async fn read(&self, offset: u64, length: u32) -> Result<Bytes, ClientError> {
         match self.send(Request::new(Command::Read, offset, length), Bytes::new()).await? {
             Response::Data(data) => Ok(data),

@@ -8,6 +8,7 @@ use tokio::sync::Notify;
 use crate::{ClientError, Cookie, ErrorCode, Request, Response, TransportError};
 
 type Callback = Box<dyn FnOnce(Result<Response, ClientError>) + Send>;
+pub(super) type DataFilter = Box<dyn FnOnce() -> bool + Send>;
 
 /// Callbacks run without the lock, so they may send further requests.
 #[derive(Default)]
@@ -19,6 +20,7 @@ pub(super) struct OutstandingRequests {
 #[derive(Default)]
 struct State {
     requests: BTreeMap<Cookie, (Request, Callback)>,
+    data_filters: BTreeMap<Cookie, DataFilter>,
     last_cookie: u64,
     close_reason: Option<ClientError>,
 }
@@ -38,12 +40,25 @@ impl OutstandingRequests {
         Some(cookie)
     }
 
+    /// Call it before the request is sent.
+    pub fn set_data_filter(&self, cookie: Cookie, filter: DataFilter) {
+        self.state.lock().data_filters.insert(cookie, filter);
+    }
+
+    /// Reports whether the data of a READ's reply may be read into memory.
+    pub fn accepts_data(&self, cookie: Cookie) -> bool {
+        let filter = self.state.lock().data_filters.remove(&cookie);
+        filter.is_none_or(|filter| filter())
+    }
+
     pub fn get_request(&self, cookie: Cookie) -> Option<Request> {
         self.state.lock().requests.get(&cookie).map(|(request, _)| *request)
     }
 
     pub fn complete(&self, cookie: Cookie, result: Result<Response, ErrorCode>) {
-        let entry = self.state.lock().requests.remove(&cookie);
+        let mut state = self.state.lock();
+        let (entry, _filter) = (state.requests.remove(&cookie), state.data_filters.remove(&cookie));
+        drop(state);
         if let Some((_, callback)) = entry {
             callback(result.map_err(ClientError::Server));
         }
@@ -55,6 +70,7 @@ impl OutstandingRequests {
         let reason = ClientError::Disconnected(error.into());
         let reason = state.close_reason.get_or_insert(reason).clone();
         let requests = std::mem::take(&mut state.requests);
+        let _filters = std::mem::take(&mut state.data_filters);
         drop(state);
         for (_, callback) in requests.into_values() {
             callback(Err(reason.clone()));

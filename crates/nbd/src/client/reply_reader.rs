@@ -85,6 +85,17 @@ impl ReplyReader {
     ) -> Result<(), TransportError> {
         let length = self.reader.read_u32().await? as usize;
         ProtocolError::check_length("reply chunk", length, MAX_CHUNK_BYTES)?;
+        if chunk_type == reply::CHUNK_OFFSET_DATA
+            && flags & reply::CHUNK_FLAG_DONE != 0
+            && !self.partial_replies.contains_key(&cookie)
+            && !self.outstanding.accepts_data(cookie)
+        {
+            // If the stream ends early, the next message fails.
+            let mut data = (&mut self.reader).take(length as u64);
+            tokio::io::copy_buf(&mut data, &mut tokio::io::sink()).await?;
+            self.outstanding.complete(cookie, Ok(Response::Done));
+            return Ok(());
+        }
         let payload = read_bytes(&mut self.reader, length).await?;
         let mut partial = self.partial_replies.remove(&cookie).unwrap_or_default();
         partial.add_chunk(request, chunk_type, payload).ok_or(ProtocolError::InvalidField {

@@ -11,6 +11,7 @@ use snapdisk_runtime::Instant;
 
 use super::context::ConnectionContext;
 use super::error::ConnectionError;
+use super::forwarded_read::is_large_read;
 use super::in_flight::{BackendEnd, InFlight, PendingRequest};
 use super::link::{Binding, VolumeView};
 use super::local::LocalBackend;
@@ -45,6 +46,15 @@ impl Backend {
         mut pending: PendingRequest,
         reservation: Option<Reservation>,
     ) -> Option<PendingRequest> {
+        let reservation = match (self, reservation) {
+            (Self::Remote(backend), Some(Reservation::UntilReply(permit)))
+                if is_large_read(&pending.request) =>
+            {
+                backend.submit_large_read(in_flight, pending, permit);
+                return None;
+            }
+            (_, reservation) => reservation,
+        };
         let delay = reservation.as_ref().and_then(Reservation::get_throttle_delay);
         let buffer_permit = match reservation {
             None => None,

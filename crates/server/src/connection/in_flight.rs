@@ -119,6 +119,12 @@ impl InFlight {
         self.shared.are_queries_cancelled.update(|is_cancelled| *is_cancelled = true);
     }
 
+    /// Returns a function that reports whether [`Self::drain`] waits for a request.
+    pub fn create_drain_probe(&self) -> impl Fn() -> bool + Send + Sync + use<> {
+        let shared = self.shared.clone();
+        move || shared.state.lock().is_draining
+    }
+
     /// The connection's task must poll this.
     pub async fn run_requests(&self) -> Infallible {
         self.waiting_requests.run_futures().await

@@ -20,7 +20,7 @@ pub(super) struct SharedBudgets {
     node: Arc<Node>,
     exports: Arc<ExportResources>,
     /// Separate from the budgets of `exports`, since two servers can forward to each other.
-    forwarded_reads: FairBudget,
+    pub forwarded_reads: FairBudget,
     /// Separate from `forwarded_reads`, since a write keeps its share while a read is resubmitted.
     forwarded_writes: FairBudget,
     /// For the requests without data that this server forwards.

@@ -12,6 +12,7 @@ mod dispatcher;
 mod error;
 mod export_name;
 mod forwarded;
+mod forwarded_read;
 mod handshake;
 mod in_flight;
 mod link;

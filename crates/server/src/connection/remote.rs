@@ -14,11 +14,12 @@ use snapdisk_nbd::{
     Request, Response,
 };
 use snapdisk_protocol::{Service, call_service, dial_member};
-use snapdisk_runtime::Instant;
+use snapdisk_runtime::{FairPermit, Instant, TenantId};
 
 use super::abandoned_writes::ForwardingGuard;
 use super::context::ConnectionContext;
 use super::error::ConnectionError;
+use super::forwarded_read::ForwardedRead;
 use super::in_flight::{BackendEnd, InFlight, Outcome, PendingRequest};
 use super::link::{
     Binding, LinkOpened, LinkRequest, VolumeView, decode_control_response, encode_control_request,
@@ -32,7 +33,8 @@ pub(super) struct RemoteBackend {
     volume: VolumeId,
     guard: ForwardingGuard,
     origin: Origin,
-    client: Client,
+    /// Large reads have weak references, so that the link closes when this is dropped.
+    client: Arc<Client>,
     opened_at: Instant,
     /// The link has this credential of this server, or a later one.
     credential_name: Option<String>,
@@ -132,7 +134,7 @@ impl RemoteBackend {
             volume: binding.volume,
             guard,
             origin: origin.clone(),
-            client: Client::start(&context.runtime, transmission),
+            client: Arc::new(Client::start(&context.runtime, transmission)),
             opened_at: latest.received_at,
             credential_name,
             state: Mutex::new(LinkState { clock, sent_resend_time: None }),
@@ -182,6 +184,23 @@ impl RemoteBackend {
         let on_reply = |result| completion.complete(convert_reply(result));
         self.client.send_with_callback(request, payload, on_reply);
         None
+    }
+
+    pub fn submit_large_read(
+        &self,
+        in_flight: &InFlight,
+        pending: PendingRequest,
+        permit: FairPermit,
+    ) {
+        self.context.exports.metrics.forwarded_count.inc();
+        let read = ForwardedRead {
+            runtime: self.context.runtime.clone(),
+            budget: self.context.budgets.forwarded_reads.clone(),
+            tenant: TenantId(self.volume.0),
+            request: pending.request,
+        };
+        let reply = read.send_request(&self.client, permit, in_flight.create_drain_probe());
+        in_flight.run_request(&self.context.runtime, pending, reply.map(convert_reply));
     }
 
     /// Sends heartbeats until one shows that the owner no longer serves the volume, or until this

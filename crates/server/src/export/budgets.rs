@@ -34,7 +34,7 @@ pub(super) fn estimate_query_memory(Query { kind, length, .. }: Query) -> u32 {
 }
 
 /// Keeps the reservation of a read's data until the data is dropped.
-pub(super) struct ReservedData {
+pub(crate) struct ReservedData {
     pub data: Bytes,
     pub _permit: FairPermit,
 }

@@ -24,8 +24,10 @@ use snapdisk_runtime::{FairBudget, FairPermit, Runtime, TenantId};
 use snapdisk_volume::BufferPermit;
 use snapdisk_volume::volume::{Reply, Session, VolumeError, Write, WriteData};
 
-pub(crate) use budgets::{ConnectionBudget, REQUEST_OVERHEAD_BYTES, create_request_budget};
-use budgets::{MAX_QUERY_BYTES, ReservedData, estimate_query_memory};
+pub(crate) use budgets::{
+    ConnectionBudget, REQUEST_OVERHEAD_BYTES, ReservedData, create_request_budget,
+};
+use budgets::{MAX_QUERY_BYTES, estimate_query_memory};
 pub(crate) use meter::ThrottleDelay;
 use meter::{ClientClass, VolumeMeter, VolumeMeters};
 pub use metrics::RequestMetrics;

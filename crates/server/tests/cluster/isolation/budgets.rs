@@ -309,9 +309,58 @@ fn two_limited_volumes_stall_no_other_volume_of_their_forwarder() {
 }
 
 #[test]
-#[should_panic(expected = "a request of a healthy volume stalls")]
 fn two_limited_volumes_stall_no_large_read_of_their_forwarder() {
     read_beside_two_limited_volumes(16 * MIB);
+}
+
+#[test]
+#[should_panic(expected = "a request of a healthy volume stalls")]
+fn two_limited_volumes_stall_no_large_write_of_their_forwarder() {
+    run_without_compression(2, async |cluster| {
+        let _direct = cluster.connect_new_volumes(0, 3).await;
+        let mut limited_clients = Vec::new();
+        for name in ["v0", "v1"] {
+            let request = UpdateVolumeRequest { max_bandwidth: Some(MIB), ..Default::default() };
+            let call = async move |server: Server| {
+                server.volumes.update_volume(RequestId(1), name, request).await
+            };
+            cluster.nodes[0].call(call).await.unwrap();
+            let client = limited_clients.push_mut(cluster.connect(1, name).await);
+            (0..2).for_each(|index| drop(client.write(index * 32 * MIB, create_data(1, 32 * MIB))));
+        }
+        let other = cluster.connect(1, "v2").await;
+        for _ in 0..10 {
+            cluster.sleep(0.5).await;
+            expect_reply(cluster, 2, other.write(0, create_data(1, 16 * MIB))).await.unwrap();
+        }
+    });
+}
+
+/// The budget fits one read, and the replies arrive while those of other volumes hold it.
+#[test]
+fn forwarded_reads_that_have_returned_their_memory_get_their_data() {
+    let configure =
+        |config: &mut ServerConfig| config.connections.forwarding_budget_bytes = 2 << 20;
+    run_seed(0, 2, 0, configure, async |cluster| {
+        let mut clients = Vec::new();
+        for (client, index) in cluster.connect_new_volumes(0, 6).await.into_iter().zip(0..) {
+            client.write(0, create_data(index + 1, 2 * MIB)).await.unwrap();
+            client.flush().await.unwrap();
+            let request = UpdateVolumeRequest { max_bandwidth: Some(MIB), ..Default::default() };
+            let call = async move |server: Server| {
+                server.volumes.update_volume(RequestId(1), &format!("v{index}"), request).await
+            };
+            cluster.nodes[0].call(call).await.unwrap();
+            clients.push((client, cluster.connect(1, &format!("v{index}")).await));
+        }
+        let reads = clients.iter().zip(1..).cycle().take(30).map(async |((_, client), seed)| {
+            assert!(client.read(0, 2 << 20).await.unwrap() == create_data(seed, 2 * MIB));
+        });
+        expect_reply(cluster, 120, join_all(reads)).await;
+        let read_count =
+            cluster.nodes[0].call(async |it: Server| it.get_statistics().requests.read_count.get());
+        assert!((31..=60).contains(&read_count.await), "expected some reads to be sent twice");
+    });
 }
 
 fn read_beside_two_limited_volumes(length: u64) {
