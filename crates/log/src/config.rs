@@ -16,3 +16,15 @@ pub struct LogConfig {
     pub cleanup_interval: Duration,
     pub is_compression_enabled: bool,
 }
+
+impl LogConfig {
+    /// No commit waits for a replicated log's entries, so they are twice as large, which saves PUTs.
+    /// Half as many are in flight, so they need the same memory.
+    pub(crate) fn create_replicated_config(&self) -> Self {
+        Self {
+            entry_bytes: self.entry_bytes * 2,
+            max_entries_in_flight: self.max_entries_in_flight.div_ceil(2),
+            ..self.clone()
+        }
+    }
+}

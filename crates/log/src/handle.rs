@@ -85,7 +85,7 @@ impl Log {
         let (runtime, store) = (self.runtime.clone(), self.store.clone());
         let id = self.id.get_replicated_log();
         let ownership = self.ownership.create_for_replicated_log();
-        let log = Self::new(runtime, store, self.config.clone(), id, ownership);
+        let log = Self::new(runtime, store, self.config.create_replicated_config(), id, ownership);
         Arc::new(Self { set_copy: self.set_copy.clone(), ..log })
     }
 

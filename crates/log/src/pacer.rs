@@ -11,8 +11,9 @@ use snapdisk_runtime::{Instant, TokenBucket};
 /// Entries that a server which has been below its rate may send without waiting.
 const BURST_ENTRY_COUNT: u32 = 3;
 /// Building and sending an entry delays its flushes in proportion to its size. So if entries would
-/// be larger than this, the interval shrinks, to at least half.
-const TARGET_PAYLOAD_BYTES: f64 = (1280 << 10) as f64;
+/// be larger than this, the interval shrinks, to at least half. The entries of 160 busy volumes
+/// are smaller, so up to that load the PUT rate is constant. See `journal/put-rate.md`.
+const TARGET_PAYLOAD_BYTES: f64 = (2560 << 10) as f64;
 /// The weight of the last entry in the estimate of the payload rate.
 const SMOOTHING_FACTOR: f64 = 0.125;
 /// Each interval repays this fraction of the debt.

@@ -24,6 +24,8 @@ const MAX_CHECKPOINT_SPACING: Duration = Duration::from_secs(1);
 const JOB_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(40);
 /// Above this factor, a throttling shard has recently refused several of this server's commits.
 const MAX_CHECKPOINT_BACKOFF_FACTOR: f64 = 1.2;
+/// A replicated log has a tenth of the entries to replay, so its volumes checkpoint less often.
+const REPLICATED_INTERVAL_FACTOR: u32 = 2;
 const BUDGET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const ABSENCE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -99,13 +101,15 @@ impl Volume {
 
     async fn checkpoint_periodically(&self) {
         let Context { runtime, config, background_checkpoint_slots, .. } = &*self.0.context;
+        let factor = if self.is_replicated() { REPLICATED_INTERVAL_FACTOR } else { 1 };
+        let interval = config.checkpoint_interval * factor;
         // The first delay is random, so that volumes that start together do not stay in phase.
-        let initial_jitter = config.checkpoint_interval * 9 / 10;
+        let initial_jitter = interval * 9 / 10;
         let mut max_jitter = initial_jitter;
         loop {
             let initial = self.0.state.wait_for_checkpoint_status(|status| status.is_needed).await;
-            let delay = config.checkpoint_interval - runtime.random_duration(max_jitter);
-            max_jitter = config.checkpoint_interval / 10;
+            let delay = interval - runtime.random_duration(max_jitter);
+            max_jitter = interval / 10;
             let wait = || {
                 self.0.state.wait_for_checkpoint_status(|status| {
                     status.is_urgent || status.covered_sequence != initial.covered_sequence
