@@ -15,7 +15,9 @@ Found by independent tests of the interfaces, the core and the replicas, by mode
 Read, and neither changed nor tested: each `check` or `gc` of all volumes holds the list of volumes, and then its report.
 A connection holds the names of its LIST reply.
 
-## RSS above the write buffer and the memory cache: open
+## RSS above the write buffer and the memory cache
+
+Superseded by [One memory limit for a server](memory-limit.md).
 
 A fault test once saw 924 MiB with 512 MiB of the two. Six volumes with small commits, bulk writes and cold reads exceed
 640 MiB within seconds. The budgets for reads, fetches and segments add about 470 MiB, whatever the two options are, and

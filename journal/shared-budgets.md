@@ -62,6 +62,8 @@ the first waiter, which therefore cannot starve. **Cost:** the other writes shar
 
 ## Still open
 
+For forwarded reads, superseded by [One memory limit for a server](memory-limit.md#requests-that-wait).
+
 Larger requests of other volumes still wait: above 2 MiB for the write buffer, and above 4 MiB on a forwarder. Stalled small requests of a few more volumes also fill the reserve,
 as an independent test, by a model, showed. Ending that needs a reservation
 that grows as a payload arrives, and flow control on the forwarding link. Neither was built.

@@ -48,6 +48,8 @@ checkpoints (about 3).
 
 ## A shorter interval for large entries
 
+Superseded by [Fewer PUTs without dropping the entries' copies](put-rate.md).
+
 With 160 volumes an entry holds 1.7 MiB, and compressing and sending it delays its flushes. The
 pacer shortens the interval, to at least half, so that entries stay near 1.25 MiB. Three alternating
 runs of 60 s, together with the changes of `commit-path.md`: p50 fell from 67–69 to 63 ms and p99
