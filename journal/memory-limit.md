@@ -46,8 +46,8 @@ Debug builds. The peak is the highest `VmHWM` of the three servers.
 | *Bulk* | 1 GiB | 652 |
 | *Bulk* | 2 GiB, the default | 1,282 |
 | 1,000 connections | 512 MiB | 335 |
-| 2,000 connections, with the first margin | 1 GiB | 718 |
-| 4,000 connections, with the first margin | 2 GiB | 1,294 |
+| 2,000 connections | 1 GiB | 647 |
+| 4,000 connections | 2 GiB | 1,279 |
 | `mixed_load_and_a_store_outage_stay_below_the_limit` | 512 MiB | 337 |
 
 **The smallest limit is still exceeded at times**, in the seconds after an outage. The suspected cause is the reload of evicted `replicated` writes of 32 MiB:

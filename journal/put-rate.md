@@ -21,7 +21,7 @@ the interval to keep entries near 1.25 MiB.
 | Change | Calculated saving | Cost |
 |---|---|---|
 | The interval shrinks only above 2.5 MiB | 31 at 160 volumes | A flush at that density waits up to 6 ms longer for a larger entry. |
-| A replicated entry is due after 300 instead of 250 ms, and is full at 8 instead of 4 MiB | 3.5 | Writes reach the store 50 to 100 ms later. The oldest unstored write was 0.43 s old before. |
+| A replicated entry is full at 8 instead of 4 MiB, so it waits its whole 250 ms | 2 | Writes reach the store up to 50 ms later. The oldest unstored write was 0.43 s old before. |
 | While the set acknowledges every record, the replicated log's state is replaced once in a lease duration, or after 16 MiB | 1 | Replicas and a takeover's tail hold up to 16 MiB more. |
 | `replicated` volumes checkpoint after twice the interval | 2; measured 1.9 | A drain or a takeover finds twice as many writes without a checkpoint. |
 
@@ -29,12 +29,17 @@ Members trim only what a log state proves, so the later state loses no protectio
 
 ## Results
 
-Only a debug build on a busy machine was measured, so the goals are calculated (about 107 and 11.7), not shown.
+Only a debug build on a busy machine was measured, so the goals are not shown. By calculation the rates are about 107 at 160 volumes, and 13 for `replicated`.
 
 | Load | PUTs a second | Remark |
 |---|---|---|
+| `store`, 40 volumes | 94.3 | 43.4 entries and 1.3 checkpoints a second |
 | `store`, 160 volumes | 101 | The server was overloaded: commit p50 258 ms. |
 | `replicated`, skewed, beside other work on its cores | 18.4 | Commit p50 25 ms. A member that takes over 20 ms makes entries due at once. |
+| `replicated`, even | 14.0 | Commit p50 13 ms |
+
+Both `replicated` runs also had an entry delay of 300 ms, which by calculation reaches 11.7 PUTs a second. But their oldest unstored write was 0.56 and 0.53 s old.
+The overload may explain that, but the 0.5 s are a promise, so the delay is 250 ms again.
 
 ## Replicas instead of a replicated entry's copy: not built
 

@@ -25,7 +25,7 @@ use crate::progress::LogPositions;
 use crate::writer::EntryQueue;
 
 /// The age at which an entry is sent although the set has acknowledged its records.
-const ENTRY_DELAY: Duration = Duration::from_millis(300);
+const ENTRY_DELAY: Duration = Duration::from_millis(250);
 /// With that delay and a round trip, a write is still stored within half a second.
 const PACED_UPLOAD_DURATION: Duration = Duration::from_millis(100);
 /// Entries are sent without that delay while a member's acknowledgement takes longer than this.
