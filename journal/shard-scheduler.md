@@ -1,10 +1,5 @@
 # One scheduler for each shard
 
-**This design was built and measured, but is not in the product.** With it, `gc_of_many_busy_volumes_does_not_wait_for_all_their_turns` failed,
-probably because background work yields to its own slow requests at the threshold of 5%. Applying that threshold only to throttled requests is untried.
-In 30 seeds on later code, the longest commit exceeded 40 s in 8 and reached 46 s, so the 33 s below are optimistic. The worst median was 9.4 s.
-In one noisy run each, the traffic of `replicated` volumes to a failing store fell from 211 to 4 MB/s.
-
 ## Problem
 
 In an outage of 30 s, three servers sent 342 MB/s to the failing store, against 70 normally: log entries were exempt from all limits, and each
@@ -35,6 +30,8 @@ little. From the third row on, peers confirm the reads, which removes their GETs
 | No shared GET has the lowest priority, and an urgent checkpoint has its own memory budget | 5.6 to 10.6 s | 33 s |
 | The same, with reads down to 0.25, and 15% instead of 30% of delayed writes as the signal | 4.6 to 9.2 s | 33 s |
 
+In one noisy run each on real processes, the traffic of `replicated` volumes to a failing store fell from 211 to 4 MB/s.
+
 **The starved commit was a priority inversion.** Restraining the reads made it longer, which refuted the guess that it waited for the link. By the code, a moving
 volume's checkpoint joined a queued prefetch, or waited for the memory that queued GETs held. The two fixes were not measured separately.
 So prefetching has the priority of clients' reads, which join it, and speculative prefetching is dropped instead of queued.
@@ -46,10 +43,14 @@ hold the reads near their minimum for a minute after every outage. The reference
 at a threshold of 10%, 180 ms at 5% and 60 ms at 2%. At 2%, sporadic errors would hold checkpoints at their minimum. At 5%, a lowest limit of 0.25 instead of
 0.125 gave 347 ms.
 
+That threshold first counted slow requests too. Background work then yielded to its own slow segments, and `gc_of_many_busy_volumes_does_not_wait_for_all_their_turns`
+failed. It now counts only throttled requests, and the test passes.
+
 **A compaction's requests** now use the limited retries of other jobs, so `gc` ends if they keep failing for 60 s outside an outage.
 
 ## Costs and limits
 
+- The 33 s above are optimistic. In 30 seeds on later code, the longest commit exceeded 40 s in 8 and reached 46 s, so that remains a known issue. The worst median was 9.4 s.
 - If a store returns from an outage with twice its latency, clients' reads get half a request in flight on the log's shard, for up to 60 s.
 - `commits_end_soon_after_an_outage_of_slow_shards` still fails. On its shards of 0.93 MB/s, commits take 2 to 3 s even before the outage. The best setting
   settled after 43 to 57 s, against a limit of 45.

@@ -1,5 +1,7 @@
 # Commits stay slow after an outage of shards with little bandwidth
 
+Superseded by [One scheduler for each shard](shard-scheduler.md).
+
 **Found by** the [first fleet runs](fleet-first-runs.md). This is fixed in part.
 
 **Cause.** The backlog of reads competes with the log. A slow log entry lowers only the limit of segment uploads, and each server

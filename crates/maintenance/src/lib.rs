@@ -121,7 +121,7 @@ impl Maintainer {
         let request_limiter = Arc::new(RateLimiter::new(runtime.clone(), requests_per_second));
         let store = store.limit_retries();
         Self {
-            limited_cache: object_cache.limit_requests(request_limiter.clone()),
+            limited_cache: object_cache.limit_retries().limit_requests(request_limiter.clone()),
             request_limiter,
             copy_limiter: CopyLimiter::new(
                 runtime.clone(),

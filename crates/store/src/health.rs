@@ -10,8 +10,6 @@ use crate::RequestError;
 const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(2);
 /// Exceeds the longest timeout of a small request. An older failure has not been retried.
 const MAX_FAILURE_AGE: Duration = Duration::from_secs(20);
-/// How long the backlog of an outage may take to clear.
-const BACKLOG_DURATION: Duration = Duration::from_secs(60);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A period in which every request to one shard has failed or timed out.
@@ -34,7 +32,6 @@ pub(crate) struct Health {
 #[derive(Default)]
 struct ShardHealth {
     last_success_at: Option<Instant>,
-    last_outage_at: Option<Instant>,
     failures: Option<Failures>,
 }
 
@@ -58,8 +55,7 @@ impl Health {
         now: Instant,
         failure: Option<&RequestError>,
     ) {
-        let ShardHealth { last_success_at, last_outage_at, failures } =
-            &mut *self.shards[shard_index].lock();
+        let ShardHealth { last_success_at, failures } = &mut *self.shards[shard_index].lock();
         let Some(error) = failure else {
             (*last_success_at, *failures) = (Some(now), None);
             return;
@@ -67,14 +63,6 @@ impl Health {
         let start = last_success_at.map_or(sent_at, |success_at| success_at.max(sent_at));
         let since = failures.as_ref().map_or(start, |failures| failures.since);
         *failures = Some(Failures { since, last_at: now, last_error: error.clone() });
-        if now >= since + MIN_OUTAGE_DURATION {
-            *last_outage_at = Some(now);
-        }
-    }
-
-    pub(crate) fn has_recent_outage(&self, shard_index: usize, now: Instant) -> bool {
-        let last_outage_at = self.shards[shard_index].lock().last_outage_at;
-        last_outage_at.is_some_and(|time| now < time + BACKLOG_DURATION)
     }
 
     /// Follows a failed attempt of a request that has lasted for `duration`.
@@ -89,12 +77,14 @@ impl Health {
     }
 
     pub(crate) fn get_outage(&self, now: Instant) -> Option<Outage> {
-        self.shards.iter().find_map(|shard| {
-            let shard = shard.lock();
-            let Failures { since, last_at, last_error } = shard.failures.as_ref()?;
-            (*last_at >= *since + MIN_OUTAGE_DURATION && now < *last_at + MAX_FAILURE_AGE)
-                .then(|| Outage { duration: now - *since, last_error: last_error.clone() })
-        })
+        (0..self.shards.len()).find_map(|shard_index| self.get_shard_outage(shard_index, now))
+    }
+
+    pub(crate) fn get_shard_outage(&self, shard_index: usize, now: Instant) -> Option<Outage> {
+        let shard = self.shards[shard_index].lock();
+        let Failures { since, last_at, last_error } = shard.failures.as_ref()?;
+        (*last_at >= *since + MIN_OUTAGE_DURATION && now < *last_at + MAX_FAILURE_AGE)
+            .then(|| Outage { duration: now - *since, last_error: last_error.clone() })
     }
 
     /// Returns when any shard last served or throttled a request.

@@ -1,7 +1,6 @@
 //! The object store: its trait, the S3 client, and the retry, hedging and ambiguity rules.
 
 mod backend;
-mod congestion;
 mod counting;
 mod date_observer;
 mod entry_latency;
@@ -13,11 +12,11 @@ mod reliable;
 mod request_class;
 #[cfg(feature = "s3")]
 mod s3;
+mod scheduler;
 mod shard_map;
 mod sharded;
 mod staged_uploads;
 mod startup;
-mod throttling;
 
 pub use self::backend::{
     ETag, ListPage, ListRequest, ListResponse, ListedObject, Object, Operation, PutCondition,
@@ -34,6 +33,7 @@ pub use s3::{
     Addressing, ConfigError, S3Config, StoreLocation, connect_shards,
     connect_shards_with_variables, parse_locations,
 };
+pub use scheduler::Priority;
 pub use startup::{
     Shard, StartupError, StartupFailure, has_key_write_limit, open_backend, raise_layout_version,
     read_layout_version, read_store_id,

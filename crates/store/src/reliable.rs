@@ -26,18 +26,17 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use snapdisk_format::{FORMAT_VERSION, Feature, Generation};
 use snapdisk_runtime::{Backoff, Instant, Runtime};
-use tokio::sync::Semaphore;
 
 pub use self::damage::{DamageEvidence, DecodedObject};
 use self::damage::{EvidenceCache, InvalidResponseRetries};
 use self::retry_limit::RetryLimit;
-use crate::congestion::ShardLimiter;
 use crate::date_observer::DateObserver;
 use crate::entry_latency::EntryLatency;
 use crate::health::{Health, Outage};
 use crate::hedging::LatencyTracker;
 use crate::pacing::{PacingPolicy, UploadPacer};
 use crate::request_class::RequestClass;
+use crate::scheduler::{Attempt, Priority, ShardScheduler};
 use crate::{ETag, Object, Operation, PutCondition, RequestError, StoreBackend};
 
 const MAX_KEYS_PER_DELETE: usize = 1000;
@@ -45,9 +44,7 @@ const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
 const MAX_THROTTLED_BACKOFF: Duration = Duration::from_secs(2);
 /// All later commits of a log wait for its oldest entry, so that is retried sooner when throttled.
-const MAX_FAST_RETRY_BACKOFF: Duration = Duration::from_millis(80);
-/// Limits those PUTs, and so the attempts that they add on a store that throttles all writes.
-const MAX_FAST_RETRY_COUNT: usize = 4;
+const MAX_THROTTLED_COMMIT_BACKOFF: Duration = Duration::from_millis(80);
 /// The slowest transfer that is not treated as a hang.
 const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
 /// An attempt that takes this fraction of its timeout is a sign of congestion. With the defaults,
@@ -100,15 +97,22 @@ pub enum PutOutcome {
 }
 
 #[derive(Clone)]
-pub struct Store(Arc<Shared>, Option<PacingPolicy>, Option<Arc<RetryLimit>>);
+pub struct Store(Arc<Shared>, ViewOptions);
+
+/// What distinguishes the views of one store.
+#[derive(Clone, Default)]
+struct ViewOptions {
+    pacing_policy: Option<PacingPolicy>,
+    retry_limit: Option<Arc<RetryLimit>>,
+    choose_priority: Option<Arc<dyn Fn() -> Option<Priority> + Send + Sync>>,
+}
 
 struct Shared {
     runtime: Runtime,
     backend: Arc<dyn StoreBackend>,
     config: StoreConfig,
-    classes: [ClassState; RequestClass::ALL.len()],
-    shards: Vec<ShardLimiter>,
-    fast_retry_permits: Semaphore,
+    latencies: [Mutex<LatencyTracker>; RequestClass::ALL.len()],
+    shards: Vec<ShardScheduler>,
     health: Health,
     date_observer: Option<Arc<dyn DateObserver>>,
     entry_latency: Mutex<EntryLatency>,
@@ -146,11 +150,6 @@ impl<'a> Request<'a> {
     }
 }
 
-struct ClassState {
-    permits: Semaphore,
-    latency: Mutex<LatencyTracker>,
-}
-
 impl Store {
     pub fn new(runtime: Runtime, backend: Arc<dyn StoreBackend>, config: StoreConfig) -> Self {
         Self::with_date_observer(runtime, backend, config, None)
@@ -162,20 +161,16 @@ impl Store {
         config: StoreConfig,
         date_observer: Option<Arc<dyn DateObserver>>,
     ) -> Self {
-        let classes = RequestClass::ALL.map(|class| ClassState {
-            permits: Semaphore::new(class.get_concurrency_limit()),
-            latency: Mutex::default(),
-        });
         let shard_count = backend.get_shard_count();
-        let shards = (0..shard_count).map(|_| ShardLimiter::new(shard_count)).collect();
+        let shards =
+            (0..shard_count).map(|_| ShardScheduler::new(runtime.clone(), shard_count)).collect();
         let format_version = AtomicU16::new(FORMAT_VERSION);
         let shared = Shared {
             runtime,
             backend,
             config,
-            classes,
+            latencies: Default::default(),
             shards,
-            fast_retry_permits: Semaphore::new(MAX_FAST_RETRY_COUNT),
             entry_latency: Mutex::default(),
             log_latency: Mutex::default(),
             health: Health::new(shard_count),
@@ -184,18 +179,27 @@ impl Store {
             generation: Mutex::default(),
             damage_evidence: EvidenceCache::default(),
         };
-        Self(Arc::new(shared), None, None)
+        Self(Arc::new(shared), ViewOptions::default())
     }
 
     /// Returns a view that paces the first attempt of each large PUT.
     pub fn pace_uploads(&self, policy: PacingPolicy) -> Self {
-        Self(self.0.clone(), Some(policy), self.2.clone())
+        Self(self.0.clone(), ViewOptions { pacing_policy: Some(policy), ..self.1.clone() })
+    }
+
+    /// Returns a view whose attempts have the result of `choose` instead of their default priority.
+    pub fn override_priority(
+        &self,
+        choose: impl Fn() -> Option<Priority> + Send + Sync + 'static,
+    ) -> Self {
+        let options = ViewOptions { choose_priority: Some(Arc::new(choose)), ..self.1.clone() };
+        Self(self.0.clone(), options)
     }
 
     /// Returns a view whose requests end with an error if they keep failing outside an outage. A
     /// failed write may still take effect.
     pub fn limit_retries(&self) -> Self {
-        Self(self.0.clone(), self.1.clone(), Some(Arc::default()))
+        Self(self.0.clone(), ViewOptions { retry_limit: Some(Arc::default()), ..self.1.clone() })
     }
 
     pub fn get_shard_count(&self) -> usize {
@@ -235,20 +239,20 @@ impl Store {
         self.0.format_version.store(version, Ordering::Release);
     }
 
-    /// Returns whether the shard of `key` has failed or delayed many recent requests. Optional work
-    /// should then wait.
+    /// Returns whether the shard of `key` has failed or delayed many recent requests, or limits
+    /// clients' reads. Optional work should then wait.
     pub fn is_congested(&self, key: &str) -> bool {
-        self.get_shard(key).is_congested()
+        self.get_shard(key).is_short_of_capacity()
     }
 
     pub fn has_congested_shard(&self) -> bool {
-        self.0.shards.iter().any(ShardLimiter::is_congested)
+        self.0.shards.iter().any(ShardScheduler::is_congested)
     }
 
     /// Returns the factor, from 1 to 16, by which a writer that can batch should lengthen its interval
     /// because the shard of `key` throttles writes.
     pub fn get_write_backoff_factor(&self, key: &str) -> f64 {
-        self.get_shard(key).write_backoff.lock().get_factor(self.0.runtime.now())
+        self.get_shard(key).get_write_backoff_factor()
     }
 
     /// Returns whether the last log entries took longer than usual, as they do on a full link.
@@ -270,6 +274,11 @@ impl Store {
     /// Returns the outage of a shard, if there is one.
     pub fn get_outage(&self) -> Option<Outage> {
         self.0.health.get_outage(self.0.runtime.now())
+    }
+
+    /// Returns the outage of the shard with `shard_index`. A shard that gets no request has none.
+    pub fn get_shard_outage(&self, shard_index: usize) -> Option<Outage> {
+        self.0.health.get_shard_outage(shard_index, self.0.runtime.now())
     }
 
     /// Follows the response to a request for `key` that was sent at `sent_at`.
@@ -397,7 +406,8 @@ impl Store {
             }
             // The conflicting write may be an earlier attempt of this one. A lease or a commit
             // waits for this read as it does for the write, so it keeps the write's priority.
-            let class = Some(RequestClass::classify_put(key)).filter(|class| class.has_priority());
+            let class = Some(RequestClass::classify_put(key))
+                .filter(|class| class.get_priority() <= Priority::Commit);
             let read =
                 Request::new(class.unwrap_or(self.classify_get(key)), key, bytes.len() as u64);
             let read = Request { operation: Operation::Get, is_part_of_write: true, ..read };
@@ -440,7 +450,11 @@ impl Store {
         RequestClass::classify_get(key, self.0.runtime.is_background_thread())
     }
 
-    fn get_shard(&self, key: &str) -> &ShardLimiter {
+    fn get_priority(&self, class: RequestClass) -> Priority {
+        self.1.choose_priority.as_ref().and_then(|choose| choose()).unwrap_or(class.get_priority())
+    }
+
+    fn get_shard(&self, key: &str) -> &ShardScheduler {
         &self.0.shards[self.get_shard_index(key)]
     }
 
@@ -463,7 +477,8 @@ impl Store {
         let (class, size_bytes) = (RequestClass::classify_put(key), bytes.len() as u64);
         let request = Request::new(class, key, size_bytes);
         // A paced body is sent without a permit, so a congested shard gets none.
-        let policy = self.1.as_ref().filter(|_| !self.is_congested(key));
+        let is_congested = || self.get_shard(key).is_congested_for(self.get_priority(class));
+        let policy = self.1.pacing_policy.as_ref().filter(|_| !is_congested());
         let start_pacer = |policy| UploadPacer::start(&self.0.runtime, policy, bytes.len());
         let Some((policy, pacer)) = policy.zip(policy.and_then(start_pacer)) else {
             return self.send_with_retries(request, send).await;
@@ -479,7 +494,7 @@ impl Store {
         let first_attempt = Mutex::new(Some(first_attempt));
         let fixed_hedge_delay = Some(match is_sent {
             true => policy.max_duration * PACED_HEDGE_DELAY_FACTOR,
-            false => self.0.classes[class as usize].latency.lock().get_hedge_delay(size_bytes),
+            false => self.0.latencies[class as usize].lock().get_hedge_delay(size_bytes),
         });
         let send = || first_attempt.lock().take().unwrap_or_else(send);
         self.send_with_retries(Request { fixed_hedge_delay, ..request }, send).await
@@ -490,7 +505,7 @@ impl Store {
         request: Request<'_>,
         send: impl Fn() -> F,
     ) -> Result<T, RequestError> {
-        let Shared { runtime, config, classes, shards, health, backend, .. } = &*self.0;
+        let Shared { runtime, config, shards, health, backend, .. } = &*self.0;
         let Request { class, key, size_bytes, operation, .. } = request;
         let shard_index = self.get_shard_index(key);
         let shard = &shards[shard_index];
@@ -499,25 +514,32 @@ impl Store {
         let mut retry_count = 0_u32;
         let mut backoff = Backoff::new(INITIAL_BACKOFF, MAX_THROTTLED_BACKOFF);
         let (mut first_sent_at, mut first_rejected_at, mut has_warned) = (None, None, false);
-        let (mut failing_since, mut fast_retry_permit) = (None, None);
+        let (mut failing_since, mut permit, mut needs_breaker) = (None, None, false);
         loop {
             let timeout = base_timeout * 2_u32.pow((retry_count / 2).min(3));
             // Queueing must not count towards the timeout: under overload, every request would be
-            // cancelled just after it was sent. The shard's permit is held through the backoff, so
-            // that it also limits the rate of attempts that fail at once.
-            let _shard_permit = shard.acquire_permit(class).await;
-            let permit = classes[class as usize].permits.acquire().await;
+            // cancelled just after it was sent.
+            let priority = self.get_priority(class);
+            permit = Some(shard.acquire_permit(priority, permit).await);
+            if needs_breaker {
+                shard.wait_for_retry(priority, operation, size_bytes).await;
+            }
             let start = runtime.now();
-            let copies = self.send_with_hedges(request, shard, base_timeout, &send);
+            let copies = self.send_with_hedges(request, priority, base_timeout, &send);
             let result = runtime.timeout(timeout, copies).await;
             let result = result.unwrap_or_else(|timeout| {
                 Err(timeout.into()).inspect_err(|error| backend.record_timeout(operation, error))
             });
-            drop(permit);
             let (now, failure) = (runtime.now(), get_failure(&result));
             let is_slow = now - start > base_timeout / SLOW_ATTEMPT_DIVISOR;
-            let is_failure = is_slow || failure.is_some_and(RequestError::is_transient);
-            shard.record_attempt(class, is_failure, health.has_recent_outage(shard_index, now));
+            shard.record_attempt(Attempt {
+                priority,
+                operation,
+                failure,
+                is_slow,
+                duration: now - start,
+                size_bytes,
+            });
             health.record_attempt(shard_index, start, now, failure);
             let (operation, duration) =
                 (operation.get_name(), now - *first_sent_at.get_or_insert(start));
@@ -527,7 +549,8 @@ impl Store {
                 if class == RequestClass::LogEntryWrite && request.fixed_hedge_delay.is_none() {
                     self.0.entry_latency.lock().record_latency(now, duration);
                 }
-                if let Some((limit, failing_since)) = self.2.as_ref().zip(failing_since) {
+                if let Some((limit, failing_since)) = self.1.retry_limit.as_ref().zip(failing_since)
+                {
                     limit.record_success(failing_since, now);
                 }
                 if has_warned {
@@ -544,7 +567,7 @@ impl Store {
                     return result;
                 }
             }
-            if let Some(limit) = &self.2 {
+            if let Some(limit) = &self.1.retry_limit {
                 if health.get_outage(now).is_some() {
                     failing_since = None;
                 } else if limit.check_expiry(*failing_since.get_or_insert(now), now) {
@@ -552,10 +575,6 @@ impl Store {
                 }
             }
             let is_throttled = *error == RequestError::Throttled;
-            // The other writes go to other prefixes, whose limits may be separate.
-            if is_throttled && class.has_priority() {
-                shard.write_backoff.lock().record_throttled_write(now);
-            }
             runtime.mark_coverage(if is_throttled {
                 "store_request_throttled"
             } else {
@@ -565,26 +584,15 @@ impl Store {
                 tracing::warn!(operation, key, ?duration, %error, "a store request keeps failing");
                 has_warned = true;
             }
-            // The longer backoff would outlast a lease.
-            let max_backoff = match is_throttled && class != RequestClass::LogStateWrite {
-                true => MAX_THROTTLED_BACKOFF,
-                false => MAX_BACKOFF,
+            let max_backoff = match priority {
+                Priority::Commit if is_throttled => MAX_THROTTLED_COMMIT_BACKOFF,
+                // The longer backoff would outlast a lease.
+                _ if !is_throttled || priority == Priority::Lease => MAX_BACKOFF,
+                _ => MAX_THROTTLED_BACKOFF,
             };
-            let max_delay = backoff.take_delay().min(match fast_retry_permit {
-                Some(_) if is_throttled => MAX_FAST_RETRY_BACKOFF,
-                _ => max_backoff,
-            });
-            let delay = runtime.random_duration(max_delay);
-            if is_throttled
-                && class == RequestClass::LogEntryWrite
-                && max_delay > MAX_FAST_RETRY_BACKOFF
-            {
-                // The completion of an earlier entry passes its permit on, which ends this backoff.
-                let permit = self.0.fast_retry_permits.acquire();
-                fast_retry_permit = runtime.timeout(delay, permit).await.ok();
-            } else {
-                runtime.sleep(delay).await;
-            }
+            runtime.sleep(runtime.random_duration(backoff.take_delay().min(max_backoff))).await;
+            // A rejected read must report its error after the rejection timeout.
+            needs_breaker = error.is_transient() || request.is_part_of_write;
             retry_count = retry_count.saturating_add(1);
         }
     }
@@ -602,12 +610,13 @@ impl Store {
     /// others, since they would only lengthen its queue.
     async fn send_with_hedges<T, F: Future<Output = Result<T, RequestError>>>(
         &self,
-        Request { class, size_bytes, fixed_hedge_delay, .. }: Request<'_>,
-        shard: &ShardLimiter,
+        Request { class, key, size_bytes, operation, fixed_hedge_delay, .. }: Request<'_>,
+        priority: Priority,
         hedge_timeout: Duration,
         send: &impl Fn() -> F,
     ) -> Result<T, RequestError> {
-        let (runtime, tracker) = (&self.0.runtime, &self.0.classes[class as usize].latency);
+        let (runtime, tracker) = (&self.0.runtime, &self.0.latencies[class as usize]);
+        let shard = self.get_shard(key);
         let send_and_measure = |is_hedge| async move {
             let start = runtime.now();
             let result = if is_hedge {
@@ -638,10 +647,11 @@ impl Store {
                     }
                 }
                 () = async { runtime.sleep(delay).await }, if can_hedge => {
-                    let is_allowed = class == RequestClass::LogStateWrite || !shard.is_congested();
-                    if runtime.now() - last_sent_at >= hedge_timeout
-                        || (is_allowed && tracker.lock().try_take_credit())
-                    {
+                    let is_admitted = match runtime.now() - last_sent_at >= hedge_timeout {
+                        true => shard.try_admit_retry(priority, operation, size_bytes),
+                        false => !shard.is_congested_for(priority) && tracker.lock().try_take_credit(),
+                    };
+                    if is_admitted {
                         runtime.mark_coverage("store_request_hedged");
                         attempts.push(send_and_measure(true));
                         last_sent_at = runtime.now();

@@ -1,10 +1,10 @@
-//! Separate concurrency limits for each kind of request, so that lease renewals and log entries
-//! never wait for a connection behind bulk transfers or background work.
+//! The kinds of requests, each with its own latency estimate and default priority.
 
 use snapdisk_format::ObjectId;
 use snapdisk_format::keys::{get_original_key, parse_object_key};
 
 use crate::Operation;
+use crate::scheduler::Priority;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RequestClass {
@@ -62,20 +62,17 @@ impl RequestClass {
         }
     }
 
-    /// Returns whether the class keeps its limit on a congested shard. Commits wait for these
-    /// requests, and their number is small and bounded by the log's own pacing.
-    pub(crate) fn has_priority(self) -> bool {
-        matches!(self, Self::LogStateWrite | Self::LogEntryWrite)
-    }
-
-    /// Returns how many requests may be in flight. Their hedges use further connections.
-    pub(crate) fn get_concurrency_limit(self) -> usize {
+    /// Returns the priority of a request whose view of the store does not lower it.
+    pub(crate) fn get_priority(self) -> Priority {
         match self {
-            Self::LogStateWrite | Self::LogEntryWrite | Self::Delete => 64,
-            Self::SegmentWrite | Self::List => 128,
-            Self::MetadataWrite | Self::MetadataRead => 256,
-            // Above the 720 that the object cache's budgets admit, since only their queues are fair.
-            Self::DataRead | Self::BackgroundDataRead => 768,
+            Self::LogStateWrite => Priority::Lease,
+            Self::LogEntryWrite => Priority::Commit,
+            Self::MetadataWrite | Self::MetadataRead | Self::List | Self::Delete => {
+                Priority::Metadata
+            }
+            Self::DataRead => Priority::ClientRead,
+            Self::SegmentWrite => Priority::BulkWrite,
+            Self::BackgroundDataRead => Priority::CheckpointRead,
         }
     }
 }

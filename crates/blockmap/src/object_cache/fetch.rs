@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use snapdisk_format::{EntryNumber, Location, ObjectId, keys};
 use snapdisk_records::ObjectError;
 use snapdisk_runtime::{FairBudget, FairPermit, Instant, Task};
-use snapdisk_store::StoreError;
+use snapdisk_store::{Priority, StoreError};
 
 use super::disk::DiskCache;
 use super::extent::{Extent, ExtentIndex, get_end, merge_extents};
@@ -135,6 +135,26 @@ impl ObjectCache {
         &self.get_fetch_group().demand_budget
     }
 
+    /// Returns `None` for the store's default. A GET that fills the caches never has the lowest
+    /// priority, since a client's read or an urgent checkpoint can join it.
+    fn choose_read_priority(&self) -> Option<Priority> {
+        match &self.is_urgent {
+            Some(is_urgent) if self.can_fill_caches() || is_urgent() => {
+                Some(Priority::CheckpointRead)
+            }
+            _ => (!self.can_fill_caches()).then_some(Priority::Background),
+        }
+    }
+
+    /// Returns the budget of a GET that fills no cache. On a congested shard, GETs of the lowest
+    /// priority hold the background budget for a long time, so an urgent checkpoint avoids it.
+    pub(super) fn get_unshared_budget(&self) -> &FairBudget {
+        match self.choose_read_priority() {
+            Some(Priority::CheckpointRead) => &self.shared.fetcher.groups[1].demand_budget,
+            _ => &self.shared.fetcher.background_budget,
+        }
+    }
+
     /// Returns a GET that covers `location`, and runs at the caller's priority or a higher one.
     pub(super) fn find_pending(&self, location: Location) -> Option<(Location, PendingFetch)> {
         self.shared.fetcher.groups[..=self.get_fetch_group_index()].iter().find_map(|group| {
@@ -232,8 +252,10 @@ impl ObjectCache {
         kind: FetchKind,
     ) -> Result<Extent, ObjectError> {
         let range = extent.offset.into()..get_end(extent).max(u64::from(extent.offset) + 1);
-        let store = self.direct_store.as_deref().unwrap_or(&self.shared.store);
-        let response = store.get_range(&key, range).await;
+        let direct_store = self.direct_store.as_deref().filter(|_| !self.can_fill_caches());
+        let store = direct_store.unwrap_or(&self.shared.store);
+        let priority = self.choose_read_priority();
+        let response = store.override_priority(move || priority).get_range(&key, range).await;
         // The expiry of one view's retries must not fail the reads of the others.
         let rejection = response.as_ref().err().filter(|error| !error.cause.is_transient());
         self.record_response(extent.object, rejection);

@@ -33,7 +33,7 @@ use snapdisk_format::{ObjectId, SegmentId, VolumeId, keys};
 use snapdisk_runtime::{
     Disk, FairBudget, FairPermit, Instant, RateLimiter, Runtime, TenantId, Watch,
 };
-use snapdisk_store::{PacingPolicy, Store};
+use snapdisk_store::{PacingPolicy, Priority, Store};
 
 pub use self::config::ObjectCacheConfig;
 use self::disk::DiskCache;
@@ -74,9 +74,11 @@ pub struct ObjectCache {
     policy: CachePolicy,
     is_caching_uploads: bool,
     /// Replaces the shared store for uploads.
-    paced_store: Option<Arc<Store>>,
-    /// Replaces the shared store for ranged GETs. Only with `CachePolicy::Bypass`, which shares none.
+    upload_store: Option<Arc<Store>>,
+    /// Replaces the shared store for the ranged GETs that fill no cache, which no other view shares.
     direct_store: Option<Arc<Store>>,
+    /// Returns whether writes or a call wait for this view's checkpoint. `None` for other views.
+    is_urgent: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
     /// Whose share of the fetch budgets the reads use. The default is the server's own work.
     tenant: TenantId,
     /// Multiplies the number of pages or blocks that an operation on a map reads at once.
@@ -164,8 +166,9 @@ impl ObjectCache {
             shared: Arc::new(shared),
             policy: CachePolicy::ReadAndFill,
             is_caching_uploads: true,
-            paced_store: None,
+            upload_store: None,
             direct_store: None,
+            is_urgent: None,
             tenant: TenantId::default(),
             batch_factor: 1,
             request_limiter: None,
@@ -207,6 +210,12 @@ impl ObjectCache {
         Self { direct_store: Some(Arc::new(store.clone())), ..self.bypass_caches() }
     }
 
+    /// Returns a view whose uploads and unshared reads fail as those of [`Store::limit_retries`] do.
+    pub fn limit_retries(&self) -> Self {
+        let store = Some(Arc::new(self.shared.store.limit_retries()));
+        Self { upload_store: store.clone(), direct_store: store, ..self.clone() }
+    }
+
     /// Returns a view whose reads use the caches but add nothing to them, for background work.
     pub fn disable_cache_fill(&self) -> Self {
         let policy = if self.can_read_caches() { CachePolicy::ReadOnly } else { self.policy };
@@ -225,7 +234,12 @@ impl ObjectCache {
         let is_awaited =
             Arc::new(move || reserves.iter().any(FairBudget::is_exhausted) || is_awaited());
         let policy = PacingPolicy { max_duration: PACED_UPLOAD_DURATION, is_awaited };
-        Self { paced_store: Some(Arc::new(store.pace_uploads(policy))), ..self.clone() }
+        Self { upload_store: Some(Arc::new(store.pace_uploads(policy))), ..self.clone() }
+    }
+
+    /// Returns a view for a checkpoint, whose requests have the lowest priority unless `is_urgent`.
+    pub fn assign_checkpoint(&self, is_urgent: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self { is_urgent: Some(Arc::new(is_urgent)), ..self.clone() }
     }
 
     /// Returns a view whose GETs count against the share of `volume`.
@@ -254,7 +268,11 @@ impl ObjectCache {
         bytes: Bytes,
     ) -> Result<(), ObjectError> {
         let object = ObjectId::Segment(segment);
-        let store = self.paced_store.as_deref().unwrap_or(&self.shared.store);
+        let store = self.upload_store.as_deref().unwrap_or(&self.shared.store);
+        let is_urgent = self.is_urgent.clone();
+        let store = store.override_priority(move || {
+            is_urgent.as_ref().and_then(|is_urgent| (!is_urgent()).then_some(Priority::Background))
+        });
         store.create_immutable(&keys::get_object_key(object), bytes.clone()).await?;
         self.shared.counters.uploaded_segment_count.add(1);
         self.shared.counters.uploaded_segment_bytes.add(bytes.len());

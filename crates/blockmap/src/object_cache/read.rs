@@ -409,7 +409,7 @@ impl ObjectCache {
             }
             // These reads are background work, which must not queue ahead of clients.
             let tenant = self.get_tenant(extent.object);
-            let _permit = self.shared.fetcher.background_budget.reserve(tenant, weight).await;
+            let _permit = self.get_unshared_budget().reserve(tenant, weight).await;
             self.pace_transfer(extent.length).await;
             return self.get_extent(extent, FetchKind::Demand).await;
         }

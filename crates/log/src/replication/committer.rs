@@ -11,7 +11,7 @@ use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{EntryNumber, RecordNumber};
 use snapdisk_replica::{ReplicaStream, StreamEvent, StreamObserver};
 use snapdisk_runtime::{Instant, Watch};
-use snapdisk_store::{PacingPolicy, Store};
+use snapdisk_store::{PacingPolicy, Priority, Store};
 use tokio::sync::Notify;
 
 use super::active_set::ActiveSet;
@@ -312,11 +312,22 @@ impl Committer {
         state.backlog.iterate_inline_blocks(numbers.clone()).map(create_record).collect()
     }
 
-    /// Returns a view of the store that paces entries while the set acknowledges all commits.
+    /// Returns a view of the store that paces entries while the set acknowledges all commits, and that
+    /// lowers the priority of an outage's backlog.
     pub fn create_paced_store(self: Arc<Self>) -> Store {
-        let store = self.log.store.clone();
+        let committer = self.clone();
+        let store = self.log.store.override_priority(move || {
+            committer.is_backlog_deferrable().then_some(Priority::Backlog)
+        });
         let is_awaited = Arc::new(move || self.is_store_awaited());
         store.pace_uploads(PacingPolicy { max_duration: PACED_UPLOAD_DURATION, is_awaited })
+    }
+
+    fn is_backlog_deferrable(&self) -> bool {
+        let State { backlog, set, .. } = &*self.state.lock();
+        backlog.has_evicted_records()
+            && set.as_ref().is_some_and(|set| !set.has_failed_member())
+            && self.log.is_backlog_paced()
     }
 
     fn is_store_awaited(&self) -> bool {

@@ -722,9 +722,7 @@ fn check_ends_although_segments_stay_unavailable() {
     });
 }
 
-/// An open bug: a compaction retries for ever.
 #[test]
-#[should_panic(expected = "the collection does not end")]
 fn gc_ends_although_a_compaction_stalls() {
     run_configured_cluster(1, release_idle_volumes_early, async |cluster| {
         cluster.create_volume("a").await;

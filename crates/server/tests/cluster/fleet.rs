@@ -2,6 +2,7 @@
 
 mod attachments;
 mod known_issues;
+mod outage_recovery;
 mod rebalancing;
 
 use std::collections::BTreeMap;
@@ -491,7 +492,7 @@ fn create_saturated_fleet() -> Fleet {
     }
 }
 
-/// The latency limits of this scenario are in [`known_issues`].
+/// The latency limits of this scenario are in [`outage_recovery`].
 #[test]
 fn commits_and_leases_recover_on_shards_that_an_outage_has_saturated() {
     create_saturated_fleet().run_events(&SATURATION_EVENTS, |outcomes| {

@@ -177,7 +177,7 @@ impl Store {
             return Ok(());
         };
         runtime.mark_coverage("store_listing_omitted_key");
-        if self.2.as_ref().is_some_and(|limit| limit.check_expiry(failing_since, now)) {
+        if self.1.retry_limit.as_ref().is_some_and(|limit| limit.check_expiry(failing_since, now)) {
             let cause = format!("the listing omits {omitted_key}, which exists");
             return Err(describe_error("LIST", prefix)(RequestError::InvalidResponse(cause)));
         }

@@ -4,6 +4,7 @@
 mod outages;
 mod pacing;
 mod reliable;
+mod scheduler;
 mod staged_uploads;
 mod startup;
 

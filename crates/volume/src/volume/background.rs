@@ -202,9 +202,13 @@ impl Volume {
 
     /// Returns whether other work waits, or soon will, for the background checkpoint in progress.
     fn is_checkpoint_awaited(&self) -> bool {
-        self.0.manifest_lock.has_waiters()
+        self.is_checkpoint_urgent()
             || self.0.context.background_checkpoint_slots.available_permits() == 0
-            || self.0.state.read(State::is_checkpoint_awaited)
+    }
+
+    /// Like [`Self::is_checkpoint_awaited`], but ignores the checkpoints of other volumes.
+    fn is_checkpoint_urgent(&self) -> bool {
+        self.0.manifest_lock.has_waiters() || self.0.state.read(State::is_checkpoint_awaited)
     }
 
     /// After an outage the checkpoints of all volumes are due, and several times as large as usual.
@@ -249,6 +253,8 @@ impl Volume {
         let volume = self.clone();
         let paced_cache =
             self.0.context.object_cache.pace_uploads(move || volume.is_checkpoint_awaited());
+        let volume = self.clone();
+        let paced_cache = paced_cache.assign_checkpoint(move || volume.is_checkpoint_urgent());
         let result =
             self.write_checkpoint_through(paced_cache, Relocation::default(), keep_manifest).await;
         if let Err(VolumeError::Object(_)) = result {

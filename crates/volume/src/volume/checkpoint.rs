@@ -73,10 +73,13 @@ impl Volume {
         .await
     }
 
-    /// Writes a checkpoint that also rewrites the blocks and pages of `relocation`.
+    /// Writes a checkpoint that also rewrites the blocks and pages of `relocation`. It fails if the
+    /// requests for its segments keep failing outside an outage.
     pub async fn compact(&self, relocation: Relocation) -> Result<(), VolumeError> {
         self.run_serialized(async move |volume| {
-            volume.write_checkpoint(relocation, keep_manifest).await.map(drop)
+            let object_cache =
+                volume.0.context.object_cache.limit_retries().assign_checkpoint(|| true);
+            volume.write_checkpoint_through(object_cache, relocation, keep_manifest).await.map(drop)
         })
         .await
     }
@@ -279,7 +282,8 @@ impl Volume {
         relocation: Relocation,
         edit: impl FnOnce(&mut Manifest) -> Result<T, E>,
     ) -> Result<Result<T, E>, VolumeError> {
-        self.write_checkpoint_through(self.0.context.object_cache.clone(), relocation, edit).await
+        let object_cache = self.0.context.object_cache.assign_checkpoint(|| true);
+        self.write_checkpoint_through(object_cache, relocation, edit).await
     }
 
     /// Like [`Self::write_checkpoint`], with a view of the object cache for the uploads.

@@ -39,7 +39,7 @@ fn commits_end_soon_after_an_outage_of_slow_shards() {
     assert!(skipped_count.get() < 4, "the shards are too slow for the load in half of the seeds");
 }
 
-/// A third of the seeds show it, and any change of the code changes which ones.
+/// A quarter of the seeds show it, and any change of the code changes which ones.
 #[test]
 #[should_panic(expected = "a commit outlasted the outage of 30 s by over 10 s")]
 fn no_commit_starves_on_shards_that_an_outage_has_saturated() {
@@ -52,22 +52,6 @@ fn no_commit_starves_on_shards_that_an_outage_has_saturated() {
                     "a commit outlasted the outage of 30 s by over 10 s: {max_ms} ms in seed {seed}"
                 );
             }
-        });
-    }
-}
-
-/// Half of the commits that complete in the outage's window were scheduled during the outage. So the
-/// median is small only if the commits catch up soon, which they do not in three seeds of ten.
-#[test]
-#[should_panic(expected = "the median commit of the outage's minute took over 10 s")]
-fn most_commits_catch_up_on_shards_that_an_outage_has_saturated() {
-    for seed in 0..32 {
-        create_saturated_fleet().run_seeded_events(seed, &SATURATION_EVENTS, |outcomes| {
-            let median_ms = outcomes[2].latencies.get_percentile_ms(50.0);
-            assert!(
-                median_ms < 10_000.0,
-                "the median commit of the outage's minute took over 10 s: {median_ms} ms in seed {seed}"
-            );
         });
     }
 }

@@ -1,0 +1,105 @@
+//! The circuit breaker and the priorities of a shard.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{join, join_all};
+use snapdisk_emulator::FaultConfig;
+use snapdisk_format::keys::get_log_entry_key;
+use snapdisk_format::{EntryNumber, LogId};
+use snapdisk_store::{Operation, Priority};
+
+use crate::LATENCY;
+use crate::reliable::{Fixture, run_with_faults};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn get_entry_key(log: u64, number: u64) -> String {
+    get_log_entry_key(LogId(log), EntryNumber(number))
+}
+
+#[test]
+fn shard_that_refuses_all_writes_gets_few_uploads_until_it_recovers() {
+    let outages = [
+        FaultConfig { is_unavailable: true, ..FaultConfig::default() },
+        FaultConfig { throttle_probability: 1.0, ..FaultConfig::default() },
+        FaultConfig { rejection_probability: 1.0, ..FaultConfig::default() },
+    ];
+    for outage in outages {
+        let config = FaultConfig { operations: vec![Operation::Put], latency: LATENCY, ..outage };
+        run_with_faults(1, config, async |Fixture { runtime, faults, counters, store }| {
+            let body = Bytes::from(vec![1; 2 << 20]);
+            let upload = async |number| {
+                store.create_immutable(&get_entry_key(1, number), body.clone()).await.unwrap();
+            };
+            let observe_outage = async {
+                runtime.sleep(3 * SECOND).await;
+                let earlier_count = counters.get_counts(Operation::Put).request_count;
+                for _ in 0..20 {
+                    runtime.sleep(SECOND).await;
+                    store.get("key").await.unwrap();
+                }
+                let attempt_count =
+                    counters.get_counts(Operation::Put).request_count - earlier_count;
+                assert!(attempt_count <= 25, "{attempt_count} PUTs in 21 s");
+                assert!(store.get_shard_outage(0).is_none(), "the shard serves reads");
+                faults.set_config(FaultConfig::with_latency(LATENCY));
+                runtime.now()
+            };
+            let (_, outage_end) = join(join_all((0..32).map(upload)), observe_outage).await;
+            assert!(runtime.now() - outage_end < 2 * SECOND, "{:?}", runtime.now() - outage_end);
+        });
+    }
+}
+
+#[test]
+fn failing_keys_delay_no_commit_of_another_log() {
+    let key_substring = LogId(0xabc).to_string();
+    let config =
+        FaultConfig { is_unavailable: true, key_substring, ..FaultConfig::with_latency(LATENCY) };
+    run_with_faults(1, config, async |Fixture { runtime, store, .. }| {
+        let upload = |log, number| {
+            let (store, key) = (store.clone(), get_entry_key(log, number));
+            async move { store.create_immutable(&key, Bytes::from_static(b"entry")).await.unwrap() }
+        };
+        let _failing_uploads = Vec::from_iter((0..32).map(|it| runtime.spawn(upload(0xabc, it))));
+        for number in 0..10 {
+            runtime.sleep(3 * SECOND).await;
+            runtime.timeout(LATENCY * 11 / 10, upload(2, number)).await.unwrap();
+        }
+    });
+}
+
+/// The client's reads use half of the limit, and the background reads would use 100 times the limit.
+#[test]
+fn background_reads_yield_to_a_client_under_a_request_limit() {
+    let config =
+        FaultConfig { max_requests_per_second: Some(100), ..FaultConfig::with_latency(LATENCY) };
+    run_with_faults(1, config, async |Fixture { runtime, counters, store, .. }| {
+        let read_in_background = |number| {
+            let store = store.override_priority(|| Some(Priority::Background));
+            runtime.spawn(async move {
+                loop {
+                    store.get(&get_entry_key(1, number)).await.unwrap();
+                }
+            })
+        };
+        let _background_reads = Vec::from_iter((0..500).map(read_in_background));
+        runtime.sleep(5 * SECOND).await;
+        let earlier_counts = counters.get_counts(Operation::Get);
+        let measure_read = async |number: u32| {
+            runtime.sleep(SECOND / 50 * number).await;
+            let start = runtime.now();
+            store.get(&get_entry_key(2, number.into())).await.unwrap();
+            runtime.now() - start
+        };
+        let mut latencies = join_all((0..1000).map(measure_read)).await;
+        latencies.sort();
+        let counts = counters.get_counts(Operation::Get);
+        let request_count = counts.request_count - earlier_counts.request_count;
+        let refused_count = counts.error_count - earlier_counts.error_count;
+        println!("p99 {:?}, {request_count} GETs, {refused_count} refused", latencies[989]);
+        assert!(latencies[989] < 6 * LATENCY, "{:?}", latencies[989]);
+        assert!(request_count - refused_count > 1500, "the background reads have starved");
+    });
+}
