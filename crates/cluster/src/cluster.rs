@@ -38,6 +38,7 @@ use crate::placement::store_path::PathMonitor;
 use crate::replication::replica_sets::ReplicaSets;
 use crate::request::{RequestHandlers, ServerRequest, VolumeRequest};
 use crate::routing::VolumeRouter;
+use crate::segment_homes::MemberHomes;
 use crate::settings::format_conversion::convert_old_format;
 use crate::settings::record::ClusterRecordCache;
 use crate::settings::upgrade::FormatUpgrader;
@@ -99,6 +100,7 @@ impl ClusterParts {
         let copied_logs = bucket_copy.get_copied_logs();
         let identity = Identity::new(&node, &membership, identity_timeout, copied_logs);
         let peers = Peers::new(&node, &identity, handlers);
+        MemberHomes::install_homes(&node, &membership, &peers);
         let failure_detector = FailureDetector::new(&node, &membership, &identity, &peers);
         let fencer = Fencer::new(&node, &membership, &identity, &peers);
         let sampler = LoadSampler::new(&node, &membership, &peers);

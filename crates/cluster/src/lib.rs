@@ -25,6 +25,7 @@ mod probes;
 mod replication;
 mod request;
 mod routing;
+mod segment_homes;
 mod settings;
 mod volume_tasks;
 
@@ -52,5 +53,6 @@ pub use placement::{AcquireVolume, Placement, Placer, VolumeLocation};
 pub use probes::{ConfirmOwnership, GetStatus, Ping, ReportClosedLog};
 pub use request::{RequestHandlers, ServerRequest, VolumeRequest};
 pub use routing::{IfOwnerless, Routed, VolumeRouter};
+pub use segment_homes::ReadExtent;
 pub use settings::SettingsManager;
 pub use volume_tasks::VolumeTasks;

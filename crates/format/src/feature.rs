@@ -20,6 +20,8 @@ pub enum Feature {
     ClusterGeneration,
     /// [`crate::cluster::Settings::default_durability`].
     DefaultDurability,
+    /// A server reads inherited segments through the caches of the others.
+    PeerFetches,
     /// `volume set` changes a volume's sector size, and a gateway cannot.
     FixedSectorSize,
     /// [`crate::manifest::InheritedSettings::is_single_writer`].
@@ -68,6 +70,7 @@ impl Feature {
             Self::ChildEntries | Self::MaintenanceRecords | Self::ChangeReports => 4,
             Self::ClusterGeneration => 4,
             Self::DefaultDurability => 4,
+            Self::PeerFetches => 4,
             Self::FixedSectorSize => 4,
             Self::SingleWriter => 4,
             Self::PeerConfirmation => 4,

@@ -6,8 +6,8 @@ use serde::Deserialize;
 use snapdisk_cluster::{
     AcquireVolume, Cluster, ConfirmOwnership, DetachVolume, Drain, FenceLog, FindOpenConnections,
     GetStatus, ImportHistory, JoinPeerSet, ListCachedPieces, MoveVolume, PeerHeartbeat, Ping,
-    ProbeStore, ReadCachedPieces, ReportClosedLog, RequestHandlers, VoteOnEviction, VoteOnExit,
-    WarmVolume,
+    ProbeStore, ReadCachedPieces, ReadExtent, ReportClosedLog, RequestHandlers, VoteOnEviction,
+    VoteOnExit, WarmVolume,
 };
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_protocol::encode_message;
@@ -107,6 +107,7 @@ define_requests! {
         ReadCachedPieces,
         ReadClock,
         ReportChanges => change_reporter,
+        ReadExtent,
         ReportClosedLog,
         RunJob => jobs,
         SampleUsage => usage,

@@ -121,6 +121,7 @@ fn draw_server(random: &Random, is_fault_free: bool) -> ServerConfig {
     config.engine = draw_engine(random);
     config.object_cache = ObjectCacheConfig {
         background_bytes_per_second: None,
+        is_peer_fetch_enabled: true,
         max_warm_up_bytes: 128 * MIB,
         memory_cache_bytes: random.pick_item(&[0, 64 * KIB, 512 * KIB, 8 * MIB]),
         disk_cache_bytes: random.pick_item(&[256 * KIB, 4 * MIB]),

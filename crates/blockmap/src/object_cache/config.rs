@@ -24,6 +24,8 @@ pub struct ObjectCacheConfig {
     pub table_page_entry_count: usize,
     /// The most bytes that each kind of warm-up loads for a volume that comes from another server.
     pub max_warm_up_bytes: u64,
+    /// Whether a volume reads its inherited segments through other servers' caches.
+    pub is_peer_fetch_enabled: bool,
     /// Paces the large transfers of checkpoints, maintenance and prefetching, so that they build no
     /// queue ahead of log entries. It is off by default, because it also limits cold reads and the
     /// link's bandwidth is unknown. Set it on a slow link. See `journal/isolation.md`.
@@ -43,6 +45,7 @@ impl Default for ObjectCacheConfig {
             page_slot_bits: 8,
             table_page_entry_count: 512,
             max_warm_up_bytes: 128 << 20,
+            is_peer_fetch_enabled: true,
             background_bytes_per_second: None,
         }
     }

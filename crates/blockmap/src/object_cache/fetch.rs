@@ -21,7 +21,7 @@ use super::disk::DiskCache;
 use super::extent::{Extent, ExtentIndex, get_end, merge_extents};
 use super::{ObjectCache, ObjectCacheConfig};
 
-const MAX_GET_BYTES: u32 = 4 << 20;
+pub(super) const MAX_GET_BYTES: u32 = 4 << 20;
 /// A GET includes a gap of up to this length between two needed ranges. Transferring the gap
 /// costs about as much CPU time as a second request.
 pub(super) const MAX_GAP_BYTES: u64 = 32 << 10;
@@ -176,7 +176,7 @@ impl ObjectCache {
         }
         let object_cache = self.clone();
         let task = self.shared.runtime.spawn(async move {
-            let result = object_cache.get_extent(extent, kind).await;
+            let result = object_cache.get_shared_extent(extent, kind).await;
             if let Ok(fetched) = &result {
                 if kind == FetchKind::Scan
                     && object_cache.shared.disk.iter().any(DiskCache::is_busy)

@@ -14,6 +14,7 @@ mod fetch;
 #[cfg(test)]
 pub(crate) mod fixture;
 mod memory;
+mod peer_fetch;
 mod prefetch;
 mod read;
 mod read_chunks;
@@ -41,6 +42,8 @@ use self::disk_ring::DiskContext;
 use self::extent::Extent;
 use self::fetch::Fetcher;
 use self::memory::{MemoryCache, MemoryCapacities};
+use self::peer_fetch::PeerFetcher;
+pub use self::peer_fetch::SegmentHomes;
 pub(crate) use self::prefetch::PrefetchKind;
 use self::prefetch::SpeculationBudget;
 pub(crate) use self::read::ReadSource;
@@ -101,6 +104,7 @@ struct Shared {
     memory: MemoryCache,
     disk: Option<DiskCache>,
     fetcher: Fetcher,
+    peer_fetcher: PeerFetcher,
     background_limiter: Option<RateLimiter>,
     is_bandwidth_limit_removed: Watch<bool>,
     speculation: Mutex<SpeculationBudget>,
@@ -138,6 +142,7 @@ impl ObjectCache {
         let shared = Shared {
             memory: MemoryCache::new(capacities),
             fetcher: Fetcher::new(&config),
+            peer_fetcher: PeerFetcher::new(&config),
             background_limiter: (config.background_bytes_per_second)
                 .map(|rate| RateLimiter::new(runtime.clone(), rate.get() as f64)),
             is_bandwidth_limit_removed: Watch::default(),
@@ -183,8 +188,9 @@ impl ObjectCache {
         self.shared.counters.get_statistics()
     }
 
-    pub fn list_fetch_budgets(&self) -> [&FairBudget; 3] {
-        self.shared.fetcher.list_budgets()
+    pub fn list_fetch_budgets(&self) -> [&FairBudget; 4] {
+        let [first, second, third] = self.shared.fetcher.list_budgets();
+        [first, second, third, &self.shared.peer_fetcher.serving_budget]
     }
 
     pub fn list_segment_budgets(&self) -> [&FairBudget; 2] {

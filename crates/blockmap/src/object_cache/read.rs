@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::Either;
 use futures::{FutureExt, StreamExt, stream};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use snapdisk_format::block::VerifiedBlock;
 use snapdisk_format::page::Page;
@@ -154,6 +155,26 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
     }
 
     async fn read_from_store(&mut self, items: &[Item]) -> Result<ReadSource, ObjectError> {
+        let (source, mut damaged) = self.fetch_items(items).await?;
+        // The wrong bytes may have come from another server's cache, so the store is asked next.
+        let objects = damaged.iter().map(|item| item.0.object).dedup();
+        if objects.filter(|&object| self.object_cache.suspend_home_of(object)).count() > 0 {
+            damaged.sort_unstable();
+            damaged = Box::pin(self.fetch_items(&damaged)).await?.1;
+        }
+        if !damaged.is_empty() {
+            for item in Box::pin(self.read_from_copies(damaged)).await {
+                Box::pin(self.refetch_item(item)).await?;
+            }
+        }
+        Ok(source)
+    }
+
+    /// Also returns those of the ascending `items` that have failed their verification.
+    async fn fetch_items(
+        &mut self,
+        items: &[Item],
+    ) -> Result<(ReadSource, Vec<Item>), ObjectError> {
         let object_cache = self.object_cache;
         let find_pending = |location| {
             object_cache.find_pending(location).filter(|_| object_cache.can_read_caches())
@@ -187,12 +208,7 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
             };
             self.consume_group(extent, group, &mut damaged).await;
         }
-        if !damaged.is_empty() {
-            for item in Box::pin(self.read_from_copies(damaged)).await {
-                Box::pin(self.refetch_item(item)).await?;
-            }
-        }
-        Ok(source)
+        Ok((source, damaged))
     }
 
     /// Returns the `items` that no copy of a log entry has provided.
@@ -351,6 +367,19 @@ impl ObjectCache {
         });
         read.read_items(list_block_items(blocks)).await?;
         Ok(output.into())
+    }
+
+    /// Passes the stored bytes of each location to `consume`, with its index and in any order.
+    pub(super) async fn read_unverified(
+        &self,
+        locations: &[Location],
+        mut consume: impl FnMut(usize, &[u8]) + Send,
+    ) -> Result<(), ObjectError> {
+        let read = Read::new(self, 1, |index, bytes: &[u8]| {
+            consume(index, bytes);
+            Ok(())
+        });
+        read.read_items(locations.iter().copied().zip(0..)).await.map(drop)
     }
 
     /// Returns a page if it is in the cache of decoded pages.

@@ -47,6 +47,8 @@ define_counters! {
     demand_fetched_bytes,
     prefetch_get_count,
     prefetch_fetched_bytes,
+    /// Bytes of inherited segments that came from other servers instead of the store.
+    peer_fetched_bytes,
     uploaded_segment_count,
     uploaded_segment_bytes,
     /// Bytes that were not cached on the disk, because it was slow or failed.

@@ -2,7 +2,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use snapdisk_format::block::ObjectBuilder;
 use snapdisk_format::{BLOCK_SIZE, BlockIndex, DecodeError, EntryNumber, Location, LogId};
 use snapdisk_sim_runtime::{DiskFaults, SimulatedDisk, Simulation};
@@ -221,5 +221,51 @@ fn segment_with_a_counted_sequence_is_not_recovered_from_the_disk() {
         restored.open_cold_cache().await.upload_segment(segment, bytes).await.unwrap();
         let object_cache = restored.open_cache(create_disk_only_config(), Some(&disk)).await;
         check_blocks(&object_cache, &blocks).await;
+    });
+}
+
+/// One home for all segments, which answers with zeros.
+struct CorruptHome;
+
+impl SegmentHomes for CorruptHome {
+    fn find_home(&self, _: SegmentId) -> Option<LogId> {
+        Some(LogId(1))
+    }
+
+    fn request_extent(&self, _: LogId, extent: Location) -> BoxFuture<'_, Option<Bytes>> {
+        Box::pin(async move { Some(vec![0; extent.length as usize].into()) })
+    }
+}
+
+#[test]
+fn wrong_bytes_from_a_home_cost_one_get() {
+    Simulation::run(0, async |simulation| {
+        let fixture = Fixture::new(&simulation);
+        let blocks = upload_blocks(&fixture, &fixture.open_cold_cache().await, 0..64).await;
+        let object_cache = fixture.open_cold_cache().await.assign_volume(VolumeId(2));
+        object_cache.set_segment_homes(Arc::new(CorruptHome));
+        check_blocks(&object_cache, &blocks).await;
+        let statistics = object_cache.get_statistics();
+        assert!(statistics.peer_fetched_bytes > 0);
+        assert_eq!(statistics.demand_get_count, 1);
+    });
+}
+
+#[test]
+fn home_assembles_a_range_from_its_cache_and_the_store() {
+    Simulation::run(0, async |simulation| {
+        let fixture = Fixture::new(&simulation);
+        let blocks = upload_blocks(&fixture, &fixture.open_cold_cache().await, 0..64).await;
+        let object = blocks[0].1.object;
+        let (bytes, home) = (build_object(object, 0..64).0, fixture.open_cold_cache().await);
+        for (offset, length) in [(50_000, 70_000), (1, 200_000), (100_000, 1 << 20), (7, 0)] {
+            let end = bytes.len().min((offset + length) as usize);
+            let served = home.serve_extent(Location { object, offset, length }).await.unwrap();
+            assert!(served == bytes[offset as usize..end], "{length} bytes at {offset}");
+        }
+        assert!(home.get_statistics().demand_fetched_bytes < bytes.len() as u64 * 5 / 4);
+        for (offset, length) in [(0, 1 << 30), (u32::MAX, 2)] {
+            assert_eq!(home.serve_extent(Location { object, offset, length }).await, None);
+        }
     });
 }

@@ -134,11 +134,12 @@ fn write_storage_counters(writer: &mut MetricWriter<'_>, server: &ServerStatisti
         ("disk", object_cache.disk_hit_count),
         ("store", object_cache.miss_count),
     ])?;
-    writer.write_family("fetched_bytes", "Bytes fetched into the caches", "reason", [
+    writer.write_family("fetched_bytes", "Bytes fetched from the store", "reason", [
         ("demand", object_cache.demand_fetched_bytes),
         ("prefetch", object_cache.prefetch_fetched_bytes),
     ])?;
     writer.write_counters([
+        ("peer_fetched_bytes", "Bytes fetched from other servers' caches", object_cache.peer_fetched_bytes),
         ("uploaded_segments", "Uploaded segments", object_cache.uploaded_segment_count),
         ("uploaded_segment_bytes", "Bytes of uploaded segments", object_cache.uploaded_segment_bytes),
         ("disk_cache_dropped_bytes", "Bytes that a slow disk missed", object_cache.disk_dropped_bytes),

@@ -29,6 +29,7 @@ mod maintenance;
 mod maintenance_cost;
 mod move_limits;
 mod moves;
+mod peer_fetches;
 mod protocol_versions;
 mod reconnection;
 mod refused_objects;

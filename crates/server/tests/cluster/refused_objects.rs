@@ -12,8 +12,9 @@ use crate::harness::{BLOCK_BYTES, Cluster, create_block, run_configured_cluster}
 
 const READ_TIMEOUT: Duration = Duration::from_secs(600);
 
-fn disable_warm_up(config: &mut ServerConfig) {
+fn disable_cache_transfers(config: &mut ServerConfig) {
     config.object_cache.max_warm_up_bytes = 0;
+    config.object_cache.is_peer_fetch_enabled = false;
 }
 
 /// Returns clients of a volume and of its snapshot, whose first block no cache of their server has.
@@ -37,7 +38,7 @@ fn reject_reads(cluster: &Cluster, key_substring: &str) {
 
 #[test]
 fn read_of_a_permanently_refused_object_fails() {
-    run_configured_cluster(2, disable_warm_up, async |cluster| {
+    run_configured_cluster(2, disable_cache_transfers, async |cluster| {
         let [client, snapshot] = connect_cold_clients(cluster).await;
         reject_reads(cluster, "/segments/");
         let start = cluster.runtime.now();
@@ -55,7 +56,7 @@ fn read_of_a_permanently_refused_object_fails() {
 
 #[test]
 fn read_outlasts_the_rejection_of_all_objects_of_its_volume() {
-    run_configured_cluster(2, disable_warm_up, async |cluster| {
+    run_configured_cluster(2, disable_cache_transfers, async |cluster| {
         let clients = connect_cold_clients(cluster).await;
         reject_reads(cluster, "volumes/");
         let reads = clients.each_ref().map(|client| client.read(0, BLOCK_BYTES));
@@ -70,7 +71,7 @@ fn read_outlasts_the_rejection_of_all_objects_of_its_volume() {
 /// As when the shard of the source rejects all requests, and the shard of the fork serves them.
 #[test]
 fn read_of_a_fork_outlasts_the_rejection_of_all_objects_of_its_source() {
-    run_configured_cluster(2, disable_warm_up, async |cluster| {
+    run_configured_cluster(2, disable_cache_transfers, async |cluster| {
         let source = cluster.create_volume("v0").await.id;
         cluster.write_block("v0", 0, 1).await;
         cluster.fork_volume("v0", "fork").await;

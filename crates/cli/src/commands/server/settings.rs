@@ -117,6 +117,9 @@ pub struct Settings {
     /// Whether to compress blocks [default: true]
     #[arg(long, value_name = "BOOL", help_heading = "Tuning")]
     pub compression: Option<bool>,
+    /// Whether forks read their inherited data through other servers' caches [default: true]
+    #[arg(long, value_name = "BOOL", help_heading = "Tuning")]
+    pub peer_fetches: Option<bool>,
     /// Whether to repeat slow store requests [default: true]
     #[arg(long, value_name = "BOOL", help_heading = "Tuning")]
     pub hedging: Option<bool>,
@@ -266,6 +269,8 @@ impl Settings {
         engine.commit_mode = self.commit_mode.unwrap_or(engine.commit_mode);
         object_cache.is_compression_enabled =
             self.compression.unwrap_or(object_cache.is_compression_enabled);
+        object_cache.is_peer_fetch_enabled =
+            self.peer_fetches.unwrap_or(object_cache.is_peer_fetch_enabled);
         store.is_hedging_enabled = self.hedging.unwrap_or(store.is_hedging_enabled);
         engine.confirmation = self.confirmation.unwrap_or(engine.confirmation);
         if let Some(count) = check_range("confirming-peers", self.confirming_peers, 1..=5)? {
