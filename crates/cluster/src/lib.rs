@@ -14,6 +14,7 @@ pub mod durability;
 mod error;
 pub mod events;
 mod failure_detection;
+mod lateness;
 mod load;
 mod membership;
 mod monitor;

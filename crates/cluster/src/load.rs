@@ -123,10 +123,8 @@ impl LoadMeter {
                 runtime.sleep(PROBE_INTERVAL).await;
                 let previous_time = std::mem::replace(&mut time, runtime.now());
                 let previous_cpu = std::mem::replace(&mut cpu, runtime.get_cpu_usage());
-                // A delay in which the process ran is caused by its load, which `cost` reports.
                 let running_time = cpu.process_time.saturating_sub(previous_cpu.process_time);
-                stall_duration += (time - previous_time)
-                    .saturating_sub(PROBE_INTERVAL + TOLERATED_PROBE_DELAY + running_time);
+                stall_duration += compute_stall(time - previous_time, running_time, cpu.cpu_count);
             }
             let (duration, counts) = (time - start, list_counts());
             let log_write_latency = self.store.get_log_write_latency();
@@ -194,6 +192,14 @@ impl LoadMeter {
         state.move_times.retain(|&time| now - time < MOVE_COUNT_DURATION);
         state.move_times.push_back(now);
     }
+}
+
+/// Returns the part of a probe's delay that the process's own load does not explain, which is
+/// proportional to the share of its CPUs that it did not use in the `elapsed` time.
+fn compute_stall(elapsed: Duration, running_time: Duration, cpu_count: usize) -> Duration {
+    let capacity = elapsed.max(PROBE_INTERVAL) * cpu_count.max(1) as u32;
+    let unused_share = capacity.saturating_sub(running_time).div_duration_f64(capacity);
+    elapsed.saturating_sub(PROBE_INTERVAL + TOLERATED_PROBE_DELAY).mul_f64(unused_share)
 }
 
 /// Returns `address` without its port.
@@ -284,4 +290,23 @@ fn estimate_cpu_seconds(counts: IoCounts) -> f64 {
         + counts.flush_count as f64 * SECONDS_PER_FLUSH
         + counts.read_bytes as f64 * SECONDS_PER_READ_BYTE
         + counts.written_bytes as f64 * SECONDS_PER_WRITTEN_BYTE
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn compute_stall_ms(elapsed_ms: u64, running_ms: u64) -> u128 {
+        let [elapsed, running_time] = [elapsed_ms, running_ms].map(Duration::from_millis);
+        compute_stall(elapsed, running_time, 2).as_millis()
+    }
+
+    /// A hypervisor stops one virtual CPU at a time, so the process continues on the other.
+    #[test]
+    fn delay_counts_as_a_stall_unless_the_process_used_all_its_cpus() {
+        assert_eq!(compute_stall_ms(52, 0), 40);
+        assert_eq!(compute_stall_ms(52, 52), 20);
+        assert_eq!(compute_stall_ms(52, 104), 0);
+        assert_eq!(compute_stall_ms(12, 0), 0);
+    }
 }

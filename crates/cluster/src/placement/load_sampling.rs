@@ -10,11 +10,11 @@ use snapdisk_format::keys::get_log_state_key;
 use snapdisk_format::manifest::{Durability, Incarnation};
 use snapdisk_volume::volume::Volume;
 
+use crate::lateness::compute_target_limit;
 use crate::load::{VolumeLoad, VolumeMeasurement};
 use crate::membership::Membership;
 use crate::node::{Node, Phase, has_replica_disk};
 use crate::peers::Peers;
-use crate::placement::lateness::compute_target_limit;
 use crate::placement::scoring::{Affinity, Target, score_target};
 use crate::probes::{GetStatus, MemberStatus};
 

@@ -2,7 +2,6 @@
 
 pub(crate) mod balancing;
 pub(crate) mod drain;
-mod lateness;
 pub(crate) mod load_sampling;
 pub(crate) mod moves;
 mod planning;

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use snapdisk_format::manifest::Durability;
 
-use super::lateness::{MIN_SOURCE_LATENESS, compute_source_limit};
 use super::scoring::{Affinity, BUSY_UTILIZATION, Target, has_surplus, score_target};
+use crate::lateness::{MIN_SOURCE_LATENESS, compute_source_limit};
 use crate::load::{Lateness, VolumeLoad};
 
 /// For a server that is slow, or that lacks its volumes' class.

@@ -20,10 +20,11 @@ use snapdisk_volume::Engine;
 
 use self::avoidance::Avoidance;
 use self::ranking::{PEER_COUNT, PeerLoad, Rank, choose_peers, prefer_successors};
+use crate::lateness::compute_source_limit;
 use crate::membership::{Membership, iterate_ring};
 use crate::node::Node;
 use crate::peers::Peers;
-use crate::probes::GetStatus;
+use crate::probes::{GetStatus, MemberStatus};
 
 /// The number of ring successors, and also of random members, that one choice queries.
 const SAMPLE_COUNT: usize = 8;
@@ -36,6 +37,8 @@ const MIN_CHANGE_INTERVAL: Duration = Duration::from_secs(2);
 const SEARCHES_PER_LOAD_COMPARISON: u64 = 30;
 const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(10);
 const DEPARTURE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+type Response<'a> = (&'a Incarnation, MemberStatus);
 
 pub(crate) struct ReplicaSets {
     node: Arc<Node>,
@@ -243,10 +246,13 @@ impl ReplicaSets {
             known_peers.iter().any(|peer| peer.address == member.address)
         };
         let mut sample: Vec<_> = others.extract_if(.., is_known).collect();
-        let (mut loads, other_loads) =
-            futures::join!(self.query_loads(&successors), self.query_loads(&sample));
+        let (statuses, other_statuses) =
+            futures::join!(self.query_statuses(&successors), self.query_statuses(&sample));
+        let reported_loads = statuses.iter().filter_map(|(_, status)| status.load);
+        let limit = compute_source_limit(reported_loads).map(|limit| limit.stall_fraction);
+        let mut loads = self.rank_servers(statuses, limit);
         prefer_successors(self.node.get_failure_domain(), &mut loads);
-        loads.extend(other_loads);
+        loads.extend(self.rank_servers(other_statuses, limit));
         let peers = choose_peers(self.node.get_failure_domain(), &loads);
         if !peers.is_some_and(|peers| peers.iter().all(|peer| peer.rank.has_slot())) {
             sample.clear();
@@ -254,30 +260,39 @@ impl ReplicaSets {
                 let index = self.node.runtime.random_u64() % others.len() as u64;
                 sample.push(others.swap_remove(index as usize));
             }
-            loads.extend(self.query_loads(&sample).await);
+            loads.extend(self.rank_servers(self.query_statuses(&sample).await, limit));
         }
         if choose_peers(self.node.get_failure_domain(), &loads).is_none() {
             slow_servers.truncate(SAMPLE_COUNT);
-            loads.extend(self.query_loads(&slow_servers).await);
+            loads.extend(self.rank_servers(self.query_statuses(&slow_servers).await, limit));
         }
         loads
     }
 
-    /// Keeps the order of `servers`, and omits those that take no replica.
-    async fn query_loads(&self, servers: &[&Incarnation]) -> Vec<PeerLoad> {
+    /// Keeps the order of `servers`, and omits those that do not answer.
+    async fn query_statuses<'a>(&self, servers: &[&'a Incarnation]) -> Vec<Response<'a>> {
         let queries = servers.iter().map(|server| self.peers.query_peer(server, GetStatus));
-        let statuses = join_all(queries).await;
+        let statuses = servers.iter().zip(join_all(queries).await);
+        statuses.filter_map(|(&server, status)| Some((server, status?))).collect()
+    }
+
+    /// Omits the servers that take no replica. One that reports more stalls than `stall_limit` is a
+    /// last resort: the owners that have left it must not be replaced by others that find its free slots.
+    fn rank_servers(&self, statuses: Vec<Response<'_>>, stall_limit: Option<f64>) -> Vec<PeerLoad> {
         let (now, current_peers) = (self.node.runtime.now(), self.node.list_replica_peers());
         let avoidance = &self.state.lock().avoidance;
-        let loads = servers.iter().zip(statuses).filter_map(|(&server, status)| {
-            let status =
-                status.filter(|status| status.is_taking_volumes(server, &self.node.store))?;
+        let loads = statuses.into_iter().filter_map(|(server, status)| {
+            if !status.is_taking_volumes(server, &self.node.store) {
+                return None;
+            }
+            let is_stalling = (status.load.zip(stall_limit))
+                .is_some_and(|(load, limit)| load.usual_lateness.stall_fraction > limit);
             let status = status.summary.replication.filter(|status| status.accepts_replicas)?;
             if server.name == self.node.name {
                 return None;
             }
             let is_current = current_peers.iter().any(|peer| peer.server.address == server.address);
-            let rank = if avoidance.is_avoided(server.log, now) {
+            let rank = if is_stalling || avoidance.is_avoided(server.log, now) {
                 Rank::Avoided
             } else {
                 Rank::from_replica_count(

@@ -4,14 +4,14 @@
 use crate::load::{Lateness, ServerLoad};
 
 /// A server with less sustained lateness keeps its volumes, whatever the others report.
-pub(super) const MIN_SOURCE_LATENESS: Lateness =
-    Lateness { stall_fraction: 0.08, log_write_seconds: 0.25 };
+pub(crate) const MIN_SOURCE_LATENESS: Lateness =
+    Lateness { stall_fraction: 0.05, log_write_seconds: 0.25 };
 const MEDIAN_FACTOR: f64 = 4.0;
 /// The hysteresis: a target's limit is this fraction of the limit at which its volumes would leave.
 const TARGET_LIMIT_FRACTION: f64 = 0.5;
 
 impl Lateness {
-    pub(super) fn exceeds(self, limit: Self) -> bool {
+    pub(crate) fn exceeds(self, limit: Self) -> bool {
         self.stall_fraction > limit.stall_fraction
             || self.log_write_seconds > limit.log_write_seconds
     }
@@ -19,13 +19,13 @@ impl Lateness {
 
 /// Returns the sustained lateness above which a server gives its volumes to `others`, or `None` if
 /// `others` is empty.
-pub(super) fn compute_source_limit(others: impl Iterator<Item = ServerLoad>) -> Option<Lateness> {
+pub(crate) fn compute_source_limit(others: impl Iterator<Item = ServerLoad>) -> Option<Lateness> {
     let loads = Vec::from_iter(others);
     compute_limit(&loads, loads.len() / 2, 1.0)
 }
 
 /// Returns the usual lateness above which one of `servers` receives volumes only as a last resort.
-pub(super) fn compute_target_limit(servers: impl Iterator<Item = ServerLoad>) -> Option<Lateness> {
+pub(crate) fn compute_target_limit(servers: impl Iterator<Item = ServerLoad>) -> Option<Lateness> {
     let loads = Vec::from_iter(servers);
     compute_limit(&loads, loads.len().checked_sub(1)? / 2, TARGET_LIMIT_FRACTION)
 }
