@@ -15,9 +15,9 @@ use snapdisk_format::{Location, LogId, ObjectId, SegmentId};
 use snapdisk_records::ObjectError;
 use snapdisk_runtime::{FairBudget, Instant, TenantId};
 
-use super::{ObjectCache, ObjectCacheConfig};
 use super::extent::{Extent, get_end};
 use super::fetch::{FetchKind, MAX_GET_BYTES};
+use super::{ObjectCache, ObjectCacheConfig};
 
 /// The GET starts if the home has not answered for this long. A home's miss takes one round trip to
 /// the store, and a prefetch can also queue behind those of other servers.
