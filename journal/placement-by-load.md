@@ -1,5 +1,7 @@
 # Placement by measured lateness and cost
 
+The measure of stalls and its limit are superseded by [The fleet with slow machines](fleet-with-slow-machines.md).
+
 **Problem.** Rebalancing compared volume counts, and moved one volume in about 5 s. Tests with real processes showed three failures:
 
 - One server of six stopped for 300 ms of each second. Its volumes' commit p99 stayed above 300 ms, and nothing moved.
