@@ -73,8 +73,8 @@ the map pages of every later root, which makes the segments of the previous rewr
 | Stop when the dead bytes do not fall | Not built: a failed or deferred compaction would not be retried. |
 | Exclude compaction's output until the content changes | Chosen. Each older segment is emptied at most once. |
 
-The bound is in the collecting server's memory, which avoids a format change. So a restart, or a collection by
-another server, can cost one more compaction.
+The bound was first in the collecting server's memory, so a collection by another server compacted the volume again. It is now
+[in the manifest](background-work-follows-change.md).
 
 ## Idle release during a long compaction
 Seeds 2012139 and 2020153 (at 9f2df51) had no release within 100 s. Both volumes were being compacted, which counts as use: with one

@@ -1,5 +1,7 @@
 # One lost pin let GC delete a fork's data
 
+The search of all manifests is superseded by [Background work follows change](background-work-follows-change.md).
+
 **Found by** a reading of the code, and shown by an independent test of the operator's tools, by a model.
 
 **How it showed.** The store lost one empty object. GC then deleted all segments of an imported volume.

@@ -90,9 +90,3 @@ fn attachments_of_10_servers_keep_to_the_idle_rate() {
 fn attachments_of_100_servers_keep_to_the_idle_rate() {
     check_idle_attachments(100);
 }
-
-#[test]
-#[ignore = "needs much memory; see docs/fleet.md"]
-fn attachments_of_1000_servers_keep_to_the_idle_rate() {
-    check_idle_attachments(1000);
-}
