@@ -7,7 +7,6 @@ mod network;
 mod platform;
 mod precise;
 mod process_exit;
-mod run_queue;
 mod thread_pools;
 mod write_back;
 
@@ -17,5 +16,4 @@ pub use network::{SystemNetwork, create_unread_bytes_probe, set_send_timeout};
 pub use platform::create_runtime;
 pub use precise::create_precise_runtime;
 pub use process_exit::record_process_start;
-pub use run_queue::start_run_queue;
 pub use thread_pools::{is_renewal_thread, reserve_threads};

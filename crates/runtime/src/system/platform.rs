@@ -6,7 +6,6 @@ use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::process_exit;
-use super::run_queue::spawn_task;
 use super::thread_pools::{
     AUXILIARY_POOL, BACKGROUND_POOL, IS_BACKGROUND_THREAD, RENEWAL_POOL, yield_processor,
 };
@@ -62,7 +61,7 @@ impl Platform for SystemPlatform {
 
     fn spawn(&self, future: BoxFuture<'static, ()>) {
         // In a process with several attachments, the span attributes a task's events and panics.
-        spawn_task(tracing::Instrument::in_current_span(future));
+        tokio::spawn(tracing::Instrument::in_current_span(future));
     }
 
     fn spawn_background(&self, future: BoxFuture<'static, ()>) {

@@ -64,7 +64,6 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
     start_logging(settings.log_format.unwrap_or_default());
     raise_file_limit()?;
     reserve_threads().await;
-    snapdisk_runtime::system::start_run_queue();
     let shards = connect_shards(&settings.create_s3_config()?)?;
     let credentials = load_credentials(&settings)?;
     // The sockets listen only once the server can answer: until then a peer gets a quick refusal.
