@@ -1,5 +1,7 @@
 # 400 volumes on two cores
 
+Partly superseded by [The CPU time of a replicated commit](cpu-time-of-a-commit.md).
+
 ## Problem
 
 At 20 commits a second for each volume, two cores carried 240 volumes with a p99 below 85 ms. With 320 the p99
