@@ -17,10 +17,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use snapdisk_nbd::Request;
-use snapdisk_runtime::{Connection, Instant, PeerCloseProbe, ReadHalf, Runtime, UnreadBytesProbe};
+use snapdisk_runtime::{
+    Connection, Instant, PeerCloseProbe, ReadHalf, Runtime, UnreadBytesProbe, Watch,
+};
 use snapdisk_write_order::{
     ConnectionId, ConnectionStatus, SavedSocketState, SocketOrder, WriteOrder, WriteRefusal,
 };
@@ -31,6 +32,10 @@ use self::read_ahead::{ChunkStorage, ReadAhead};
 
 /// A sample costs one system call for each connection.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// The interval at which a connection checks that its client has not closed it, and takes a sample.
+const OPEN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// The same for a sole connection, whose samples matter only if a second one opens soon afterwards.
+const SOLE_OPEN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The time by which a proxy may deliver a close after the writes that precede it.
 const CLOSE_DELAY: Duration = Duration::from_millis(100);
 /// That wait is repeated while each one receives this much input.
@@ -41,7 +46,8 @@ const MAX_CLOSE_WAIT_COUNT: u32 = 600;
 /// The state that the connections of one device share.
 pub(crate) struct AbandonedWriteFilter {
     runtime: Runtime,
-    state: Mutex<FilterState>,
+    /// Waiters are woken only by a new connection.
+    state: Watch<FilterState>,
     chunk_storage: ChunkStorage,
     pub is_single_writer: bool,
     skip_overwrite_waits: bool,
@@ -87,7 +93,7 @@ impl AbandonedWriteFilter {
     ) -> Arc<Self> {
         Arc::new(Self {
             runtime,
-            state: Mutex::default(),
+            state: Watch::default(),
             chunk_storage: ChunkStorage::new(create_spill_file),
             is_single_writer,
             skip_overwrite_waits,
@@ -127,9 +133,11 @@ impl AbandonedWriteFilter {
     ) -> WriteGuard {
         let input = InputCounter::new(count_unread_bytes);
         let connection = Arc::new(ConnectionState { input, is_blocked: AtomicBool::new(false) });
-        let mut state = self.state.lock();
-        let id = state.order.add_socket(inherited.socket);
-        state.connections.insert(id, connection.clone());
+        let id = self.state.update(|state| {
+            let id = state.order.add_socket(inherited.socket);
+            state.connections.insert(id, connection.clone());
+            id
+        });
         WriteGuard {
             filter: self.clone(),
             id,
@@ -186,6 +194,18 @@ impl WriteGuard {
             .order
             .get_socket(self.id)
             .start_transmission(self.connection.input.count_read_bytes());
+    }
+
+    /// Returns when [`Self::clear_recent_ranges_if_open`] and [`Self::sample_sockets`] are due.
+    pub async fn wait_for_open_check(&self) {
+        let AbandonedWriteFilter { runtime, state, .. } = &*self.filter;
+        tokio::select! {
+            biased;
+            () = state.wait_until(|state| state.connections.len() > 1) => {
+                runtime.sleep_aligned(OPEN_CHECK_INTERVAL).await;
+            }
+            () = runtime.sleep_aligned(SOLE_OPEN_CHECK_INTERVAL) => {}
+        }
     }
 
     /// Keeps the arrival times exact while no connection reads a request.

@@ -28,9 +28,6 @@ const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// The timeout is counted in intervals, so that a pause of this process does not count against a client.
 const PAYLOAD_INTERVAL_COUNT: u32 = 60;
 
-/// The interval at which a connection checks that its client has not closed it.
-const OPEN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-
 /// The interval at which a request retries a memory pool that other devices have filled.
 const CHARGE_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -56,7 +53,7 @@ pub(crate) async fn serve_requests(
     guard.start_transmission();
     let follow_other_writes = async {
         loop {
-            runtime.sleep(OPEN_CHECK_INTERVAL).await;
+            guard.wait_for_open_check().await;
             guard.clear_recent_ranges_if_open(is_peer_closed);
             guard.sample_sockets();
         }

@@ -27,6 +27,11 @@ const FLUSHES_PER_WRITE_BUFFER: u32 = 8;
 /// The resolution of the stall timeout.
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
 
+/// A device is idle after this many ticks without a request. Its ring has returned its memory by then.
+const IDLE_TICK_COUNT: u64 = 12;
+/// An idle device ticks at this interval, since a wait for the write buffer does not wake it.
+const IDLE_TICK_INTERVAL: Duration = Duration::from_secs(4);
+
 /// A [`BlockDevice`] that queues its requests for one executor: the link to the volume's owner, or
 /// a layer above another device, such as an overlay.
 pub struct QueuedDevice<C> {
@@ -251,6 +256,11 @@ impl<C: Completion> QueuedDevice<C> {
         self.queue.lock().get_first_unapplied_number()
     }
 
+    /// Reports whether the device has had no request for several seconds.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.queue.lock().count_idle_ticks() >= IDLE_TICK_COUNT
+    }
+
     /// Returns the oldest unanswered query.
     pub(crate) fn get_first_query_id(&self) -> Option<QueryId> {
         self.queue.lock().get_first_query_id()
@@ -286,7 +296,15 @@ impl<C: Completion> QueuedDevice<C> {
             // A request may have arrived just before its first tick.
             let age = TICK_INTERVAL.mul_f64(age_ticks.saturating_sub(1) as f64);
             self.statistics.lock().record_request_age(age, TICK_INTERVAL);
-            self.runtime.sleep(TICK_INTERVAL).await;
+            if self.is_idle() {
+                tokio::select! {
+                    biased;
+                    () = self.queue.wait_until(|queue| queue.count_idle_ticks() == 0) => {}
+                    () = self.runtime.sleep_aligned(IDLE_TICK_INTERVAL) => {}
+                }
+            } else {
+                self.runtime.sleep(TICK_INTERVAL).await;
+            }
         }
     }
 

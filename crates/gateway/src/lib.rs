@@ -17,6 +17,7 @@ mod device;
 mod error;
 mod gateway;
 mod link;
+mod liveness;
 mod queue;
 mod resume_state;
 mod snapshot_hold;

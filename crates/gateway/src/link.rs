@@ -4,7 +4,6 @@ use std::convert::Infallible;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -15,13 +14,13 @@ use snapdisk_protocol::gateway::{
     Answer, Call, Command, Event, FrameReader, FrameWriter, GATEWAY_HEARTBEAT_INTERVAL, Opened,
     Refusal,
 };
-use snapdisk_runtime::{BatchLimiter, Instant, ReadHalf, Runtime, Watch};
-use tokio_util::io::InspectReader;
+use snapdisk_runtime::{BatchLimiter, Runtime};
 
 use crate::busy_poll::BusyPoller;
 use crate::context::Context;
 use crate::device::QueuedDevice;
 use crate::error::GatewayError;
+use crate::liveness::Liveness;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum LinkError {
@@ -34,48 +33,6 @@ pub(crate) enum LinkError {
     /// The next link can continue after that write.
     #[error("a write failed: {0}")]
     WriteFailed(String),
-}
-
-/// When the server last sent a byte. A link is not idle during a long payload on a slow network.
-#[derive(Clone)]
-pub(crate) struct Liveness {
-    runtime: Runtime,
-    started_at: Instant,
-    last_received_at: Arc<Watch<Instant>>,
-}
-
-impl Liveness {
-    pub fn new(runtime: Runtime) -> Self {
-        let started_at = runtime.now();
-        Self { runtime, started_at, last_received_at: Arc::new(Watch::new(started_at)) }
-    }
-
-    /// Returns the time from the start of the attempt to the link's last message.
-    pub fn get_lifetime(&self) -> Duration {
-        *self.last_received_at.lock() - self.started_at
-    }
-
-    pub fn get_idle_duration(&self) -> Duration {
-        self.runtime.now() - *self.last_received_at.lock()
-    }
-
-    pub async fn wait_until_idle(&self, duration: Duration) {
-        while self.get_idle_duration() < duration {
-            self.runtime.sleep(duration.saturating_sub(self.get_idle_duration())).await;
-        }
-    }
-
-    pub async fn wait_for_message(&self) {
-        let previous = *self.last_received_at.lock();
-        self.last_received_at.wait_until(|received_at| *received_at != previous).await;
-    }
-
-    fn observe_reader(&self, reader: ReadHalf) -> ReadHalf {
-        let Self { runtime, last_received_at, .. } = self.clone();
-        Box::new(InspectReader::new(reader, move |_: &[u8]| {
-            last_received_at.update(|received_at| *received_at = runtime.now());
-        }))
-    }
 }
 
 /// Opens a link, replays what its server lacks, and carries requests until the link fails.
@@ -112,12 +69,13 @@ async fn try_run_link(
     tokio::select! {
         biased;
         result = receive_events(context, reader) => result,
-        result = send_commands(context, FrameWriter::new(connection.writer)) => result,
+        result = send_commands(context, liveness, FrameWriter::new(connection.writer)) => result,
     }
 }
 
 async fn send_commands(
     context: &Context<impl Completion + Send + 'static>,
+    liveness: &Liveness,
     mut writer: FrameWriter,
 ) -> Result<Infallible, LinkError> {
     // Starts the auxiliary thread now, and not when the host is short of memory.
@@ -127,20 +85,23 @@ async fn send_commands(
     let mut exported_size_bytes = 0;
     let mut size_change = pin!(context.device.wait_for_exported_size(exported_size_bytes));
     loop {
+        let mut is_idle = false;
         tokio::select! {
             biased;
             size_bytes = &mut size_change => {
                 exported_size_bytes = size_bytes;
                 size_change.set(context.device.wait_for_exported_size(size_bytes));
-                writer.push_frame(&Command::Heartbeat { exported_size_bytes }, Bytes::new());
+                writer.push_frame(&Command::Heartbeat { exported_size_bytes, is_idle }, Bytes::new());
             }
             () = context.device.fill_batch(&mut writer) => {}
             () = &mut heartbeat => {
-                writer.push_frame(&Command::Heartbeat { exported_size_bytes }, Bytes::new());
-                heartbeat = context.runtime.sleep(GATEWAY_HEARTBEAT_INTERVAL);
+                is_idle = context.device.is_idle();
+                writer.push_frame(&Command::Heartbeat { exported_size_bytes, is_idle }, Bytes::new());
+                heartbeat = context.runtime.sleep_aligned(GATEWAY_HEARTBEAT_INTERVAL);
             }
             () = poller.poll_sockets() => {}
         }
+        liveness.record_send(is_idle);
         if writer.is_full() {
             writer = send_backlog(&context.runtime, context.device.clone(), writer).await?;
             poller.record_sleep();
@@ -240,6 +201,8 @@ fn convert_answer(query: &Query, answer: Answer, payload: Bytes) -> BlockResult 
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use futures::future::BoxFuture;
     use snapdisk_block::BlockDevice;
     use snapdisk_sim_runtime::Simulation;
@@ -271,7 +234,10 @@ mod tests {
                     drop(socket_link.lock().take_if(|_| is_cancelled));
                 });
                 let mut writer = FrameWriter::new(Box::new(socket));
-                writer.push_frame(&Command::Heartbeat { exported_size_bytes: 0 }, Bytes::new());
+                writer.push_frame(
+                    &Command::Heartbeat { exported_size_bytes: 0, is_idle: false },
+                    Bytes::new(),
+                );
                 let (link_runtime, link_device) = (runtime.clone(), device.clone());
                 let send =
                     async move { drop(send_backlog(&link_runtime, link_device, writer).await) };

@@ -111,6 +111,8 @@ pub(crate) struct RequestQueue<C> {
     progress_arrival: Option<Tick>,
     /// The last progress of a request that the oldest incomplete one may have waited for.
     progress_at: Tick,
+    /// The last tick that followed or found a request, and the request count at that tick.
+    last_activity: (Tick, u64),
     /// Since when a write has waited for the write buffer, without any of it becoming free.
     buffer_full_since: Option<Tick>,
     /// When the detach began. From then on, and after a failure, new requests fail.
@@ -139,6 +141,7 @@ impl<C: Completion> RequestQueue<C> {
             tick: 0,
             progress_arrival: None,
             progress_at: 0,
+            last_activity: (0, 0),
             buffer_full_since: None,
             closed_at: None,
             ring: None,
@@ -471,6 +474,9 @@ impl<C: Completion> RequestQueue<C> {
     /// Advances the clock, and returns the age of the oldest incomplete request of a client.
     pub fn advance_tick(&mut self) -> Tick {
         self.tick += 1;
+        if self.is_active() {
+            self.last_activity = (self.tick, self.count_requests());
+        }
         if self.tick.is_multiple_of(RELEASE_INTERVAL_TICKS)
             && let Some(ring) = &mut self.ring
         {
@@ -494,6 +500,22 @@ impl<C: Completion> RequestQueue<C> {
     /// Returns the time since the oldest incomplete request, or an earlier one, has made progress.
     pub fn count_ticks_since_progress(&self) -> Tick {
         self.tick - self.progress_at
+    }
+
+    /// Returns the time for which the queue has held no request and no write.
+    pub fn count_idle_ticks(&self) -> Tick {
+        if self.is_active() { 0 } else { self.tick - self.last_activity.0 }
+    }
+
+    fn is_active(&self) -> bool {
+        self.count_requests() != self.last_activity.1
+            || !self.writes.is_empty()
+            || !self.queries.is_empty()
+            || self.buffer_full_since.or(self.closed_at).is_some()
+    }
+
+    fn count_requests(&self) -> u64 {
+        self.get_last_write_number() + self.next_query
     }
 
     fn record_progress(&mut self, arrival: Tick) {

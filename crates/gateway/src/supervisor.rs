@@ -12,7 +12,8 @@ use snapdisk_runtime::Instant;
 use crate::cluster::{RETRY_BACKOFF, take_retry_delay};
 use crate::context::Context;
 use crate::error::GatewayError;
-use crate::link::{self, LinkError, Liveness};
+use crate::link::{self, LinkError};
+use crate::liveness::Liveness;
 
 /// After this silence of an owner that other servers confirm, the gateway probes its path to it.
 const PATH_PROBE_DELAY: Duration = Duration::from_secs(2);

@@ -122,9 +122,9 @@ impl Drop for StatusPublisher {
 }
 
 async fn update_file(path: PathBuf, get_status: impl Fn() -> GatewayStatus) {
-    let mut published = None;
+    let (runtime, mut published) = (create_runtime(), None);
     loop {
-        tokio::time::sleep(UPDATE_INTERVAL).await;
+        runtime.sleep_aligned(UPDATE_INTERVAL).await;
         let (path, status) = (path.clone(), get_status());
         if published.as_ref() != Some(&status) {
             let write = move || replace_json_file(&path, &status).ok().map(|_| status);

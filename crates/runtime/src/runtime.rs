@@ -150,6 +150,14 @@ impl Runtime {
         }
     }
 
+    /// Sleeps for 7/8 of `interval` or more, and at most for `interval`. Use it for periodic work: the
+    /// deadlines are aligned, so that many tasks of one thread share few wake-ups.
+    pub fn sleep_aligned(&self, interval: Duration) -> BoxFuture<'static, ()> {
+        let step_nanoseconds = (interval / 8).as_nanos().max(1);
+        let excess_nanoseconds = (self.now().0 + interval).as_nanos() % step_nanoseconds;
+        self.sleep(interval - Duration::from_nanos(excess_nanoseconds as u64))
+    }
+
     /// Runs `future` until it completes or the returned task is dropped.
     pub fn spawn<T: Send + 'static>(
         &self,

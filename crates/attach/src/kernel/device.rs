@@ -43,7 +43,8 @@ const VOLATILE_RECONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The driver ignores a new socket until it has noticed the end of the previous one.
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 
-const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const MIN_SOCKET_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_SOCKET_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 /// The time that is allowed for passing a new socket to the driver.
 const RECONNECT_MARGIN: Duration = Duration::from_millis(500);
 
@@ -61,6 +62,12 @@ const BUSY_RETRY_DELAY: Duration = Duration::from_millis(200);
 pub fn get_max_reconnect_delay(reconnect_timeout: Duration) -> Duration {
     Duration::from_secs(reconnect_timeout.min(MAX_STALL_TIMEOUT).as_secs())
         .saturating_sub(RECONNECT_MARGIN)
+}
+
+/// Returns the interval at which to record that a device's socket is open. A record's age shortens
+/// `max_reconnect_delay`, by at most 1% of a long one.
+pub fn get_socket_check_interval(max_reconnect_delay: Duration) -> Duration {
+    (max_reconnect_delay / 100).clamp(MIN_SOCKET_CHECK_INTERVAL, MAX_SOCKET_CHECK_INTERVAL)
 }
 
 /// Access to the NBD driver. Open it before attaching, so that a refusal changes no volume.
@@ -357,7 +364,8 @@ impl DeviceConnection {
                 if !(self.is_closed)() {
                     self.open_at = now;
                 }
-                if tokio::time::timeout(CLOSE_POLL_INTERVAL, &mut *task).await.is_ok() {
+                let interval = get_socket_check_interval(reconnect_timeout);
+                if tokio::time::timeout(interval, &mut *task).await.is_ok() {
                     break;
                 }
             }

@@ -16,6 +16,7 @@ mod scheduler;
 mod sector_size;
 mod socket;
 mod socket_clients;
+mod socket_io;
 mod write_back;
 
 use rustix::io::Errno;
@@ -25,7 +26,7 @@ use rustix::thread::{CapabilitySet, capabilities};
 
 pub use device::{
     CommandFactory, Device, DeviceIdentity, DeviceOperation, Driver, PendingDevice, SocketProbe,
-    get_max_reconnect_delay,
+    get_max_reconnect_delay, get_socket_check_interval,
 };
 pub use device_path::{DevicePath, InvalidDevicePath};
 pub use error::DeviceError;

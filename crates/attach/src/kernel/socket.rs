@@ -12,9 +12,10 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use snapdisk_nbd::{Command, Request};
 use snapdisk_runtime::Connection;
 use snapdisk_runtime::system::create_unread_bytes_probe;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::io::{AsyncRead, ReadBuf};
 use tokio::sync::oneshot;
+
+use super::socket_io::{SocketReader, SocketWriter};
 
 const HEADER_BYTES: usize = Request::HEADER_BYTES;
 /// Holds a large request or reply, so that its sender need not wait for each part to be read.
@@ -38,10 +39,9 @@ pub(super) fn create_connection(
 ) -> io::Result<(Connection, oneshot::Sender<()>)> {
     socket.set_nonblocking(true)?;
     enlarge_send_buffer(socket)?;
-    let (reader, writer) = tokio::net::UnixStream::from_std(socket.try_clone()?)?.into_split();
     let (sender, receiver) = oneshot::channel();
     let reader = RequestStream {
-        socket: reader,
+        socket: SocketReader::new(socket.try_clone()?)?,
         is_negotiated: Box::new(is_negotiated),
         stop: Some(receiver),
         tracker,
@@ -49,7 +49,7 @@ pub(super) fn create_connection(
     let probed_socket = Arc::new(socket.try_clone()?);
     let connection = Connection {
         reader: Box::new(reader),
-        writer: Box::new(ReplyStream(Some(writer))),
+        writer: Box::new(SocketWriter::new(probed_socket.clone())),
         peer_address: "kernel".to_owned(),
         count_unread_bytes: create_unread_bytes_probe(probed_socket.clone()),
         is_peer_closed: Arc::new(move || is_peer_closed(&probed_socket)),
@@ -59,7 +59,7 @@ pub(super) fn create_connection(
 }
 
 struct RequestStream {
-    socket: OwnedReadHalf,
+    socket: SocketReader,
     is_negotiated: Box<dyn Fn() -> bool + Send>,
     /// `None` once the stop has been requested.
     stop: Option<oneshot::Receiver<()>>,
@@ -134,51 +134,6 @@ impl AsyncRead for RequestStream {
         if is_negotiated() {
             position.track_requests(&buffer.filled()[start..]);
         }
-        Poll::Ready(Ok(()))
-    }
-}
-
-/// `None` only while it is dropped.
-struct ReplyStream(Option<OwnedWriteHalf>);
-
-impl ReplyStream {
-    fn get_socket(&mut self) -> Pin<&mut OwnedWriteHalf> {
-        Pin::new(self.0.as_mut().expect("the stream has not been dropped"))
-    }
-}
-
-impl Drop for ReplyStream {
-    fn drop(&mut self) {
-        self.0.take().into_iter().for_each(OwnedWriteHalf::forget);
-    }
-}
-
-impl AsyncWrite for ReplyStream {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        data: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.get_socket().poll_write(context, data)
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        slices: &[io::IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        self.get_socket().poll_write_vectored(context, slices)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
-    }
-
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(()))
-    }
-
-    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
         Poll::Ready(Ok(()))
     }
 }

@@ -5,7 +5,9 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use snapdisk_attach::NbdGateway;
+use snapdisk_attach::{NbdGateway, ResumeState};
+use snapdisk_runtime::Task;
+use snapdisk_runtime::system::create_runtime;
 
 use super::mount_namespace::identify_mount_namespace;
 use super::options::AttachOptions;
@@ -130,7 +132,7 @@ impl SavedState {
             let Self { directory, record, control, .. } = self;
             let save_addresses = async {
                 loop {
-                    tokio::time::sleep(SAVE_INTERVAL).await;
+                    wait_for_new_addresses(gateway.clone(), record.gateway.clone()).await;
                     update_addresses(directory, record, gateway);
                 }
             };
@@ -167,6 +169,17 @@ impl SavedState {
         self.reload_lock = Some(self.directory.lock_for_reload()?);
         Ok(())
     }
+}
+
+/// Polls in a task, so that it does not wake the thread that an agent runs the caller on.
+fn wait_for_new_addresses(gateway: NbdGateway, saved: Option<ResumeState>) -> Task<()> {
+    create_runtime().spawn(async move {
+        let Some(saved) = saved else { return std::future::pending().await };
+        let runtime = create_runtime();
+        while gateway.get_resume_state() == saved {
+            runtime.sleep_aligned(SAVE_INTERVAL).await;
+        }
+    })
 }
 
 /// A failure leaves older addresses, which stay valid.

@@ -19,7 +19,7 @@ pub use fork::{AttachForkRequest, Forked};
 pub use frame::{FrameReader, FrameWriter};
 pub use snapdisk_format::export::EndpointId;
 
-/// A server that holds its lease sends [`Event::Progress`] at least this often.
+/// A server that holds its lease sends [`Event::Progress`] at least this often, unless the link is idle.
 pub const SERVER_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A gateway sends a command at least this often.
@@ -165,7 +165,7 @@ pub enum Command {
         offset: u64,
         kind: WriteKind,
         /// A gateway of format version 3 omits it, and such a server ignores the trailing bytes.
-        #[serde(deserialize_with = "deserialize_trailing_hash")]
+        #[serde(deserialize_with = "deserialize_trailing_field")]
         hash: Option<WriteHash>,
     },
     /// Makes the preceding writes durable now. [`Progress::durable`] is the answer.
@@ -182,15 +182,19 @@ pub enum Command {
     Heartbeat {
         /// The volume's size that the gateway's device or new clients see.
         exported_size_bytes: u64,
+        /// Until the next command, the server may send progress only once, and after a resize. A
+        /// gateway of format version 3 omits it, and such a server ignores the trailing byte.
+        #[serde(deserialize_with = "deserialize_trailing_field")]
+        is_idle: bool,
     },
 }
 
 pub type QueryId = u64;
 
-fn deserialize_trailing_hash<'a, D: Deserializer<'a>>(
+fn deserialize_trailing_field<'a, T: Deserialize<'a> + Default, D: Deserializer<'a>>(
     deserializer: D,
-) -> Result<Option<WriteHash>, D::Error> {
-    Ok(Option::deserialize(deserializer).unwrap_or_default())
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -70,6 +71,8 @@ struct Link {
     outbox: Watch<Outbox>,
     /// Held by the only waiting query that probes the store.
     probe_lock: Mutex<()>,
+    /// The last command was a heartbeat with `is_idle`.
+    is_idle: AtomicBool,
 }
 
 /// Why the receiver has stopped.
@@ -98,6 +101,7 @@ pub(super) async fn serve_link(
         attachment,
         outbox: Watch::default(),
         probe_lock: Mutex::default(),
+        is_idle: AtomicBool::new(false),
     });
     let waiting_requests = InlineTasks::default();
     let (is_peer_closed, get_idle_time) =
@@ -195,6 +199,7 @@ impl Link {
         let mut reported_servers = Vec::new();
         let mut heartbeat = runtime.sleep(Duration::ZERO);
         let mut progress_due_at = runtime.now();
+        let mut reported_size_bytes = 0;
         loop {
             let take_outbox = self.outbox.wait_for(|outbox| {
                 let has_work =
@@ -216,7 +221,9 @@ impl Link {
                         writer.push_frame(&Event::Servers(servers.clone()), Bytes::new());
                         reported_servers = servers;
                     }
-                    Outbox { is_progress_due, ..Outbox::default() }
+                    let is_expected = !self.is_idle.load(Ordering::Relaxed)
+                        || self.export.get_size_bytes() != reported_size_bytes;
+                    Outbox { is_progress_due: is_progress_due && is_expected, ..Outbox::default() }
                 }
                 outbox = take_outbox => outbox,
             };
@@ -224,6 +231,7 @@ impl Link {
                 progress_due_at = runtime.now() + SERVER_HEARTBEAT_INTERVAL;
                 match get_progress(&self.export).await {
                     Ok(Opened { progress, .. }) => {
+                        reported_size_bytes = progress.size_bytes;
                         writer.push_frame(&Event::Progress(progress), Bytes::new())
                     }
                     Err(refusal) => outbox.end = Some(refusal),
@@ -343,6 +351,8 @@ impl Receiver<'_> {
             if !matches!(command, Command::Write { .. }) {
                 self.apply_queued_writes().await?;
             }
+            let is_idle = matches!(command, Command::Heartbeat { is_idle: true, .. });
+            link.is_idle.store(is_idle, Ordering::Relaxed);
             match command {
                 Command::Write { number, offset, kind, hash } => {
                     self.receive_write(number, hash, offset, kind, payload_length).await?;
@@ -361,7 +371,10 @@ impl Receiver<'_> {
                     Box::pin(detach).await.map_err(convert_volume_error)?;
                     return Err(Refusal::AttachmentEnded.into());
                 }
-                Command::Heartbeat { exported_size_bytes } => {
+                Command::Heartbeat { exported_size_bytes, .. } => {
+                    if is_idle {
+                        link.request_progress();
+                    }
                     if let Some(session) = link.export.get_session() {
                         session.record_gateway_size(exported_size_bytes);
                     }

@@ -15,13 +15,12 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use snapdisk_attach::NbdGateway;
-use snapdisk_attach::kernel::{SocketProbe, get_max_reconnect_delay};
+use snapdisk_attach::kernel::{SocketProbe, get_max_reconnect_delay, get_socket_check_interval};
 use snapdisk_runtime::Task;
 use snapdisk_runtime::system::create_runtime;
 
 use crate::state::StateDirectory;
 
-const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 /// A deadline that has always passed.
 const NOT_RESUMABLE: SystemTime = SystemTime::UNIX_EPOCH;
 
@@ -63,7 +62,7 @@ impl ResumeDeadline {
         self.renew_if(|| socket.is_open());
         create_runtime().spawn(async move {
             loop {
-                tokio::time::sleep(RENEWAL_INTERVAL).await;
+                tokio::time::sleep(get_socket_check_interval(self.max_delay)).await;
                 self.renew_if(|| socket.is_open());
             }
         })
