@@ -90,7 +90,7 @@ impl Agent {
             };
             let options = match suspended_names.contains(&name) {
                 true => Err(convert_error(&HostError::RepeatedPanic)),
-                false => self.create_options(&name, &registration.request),
+                false => self.create_options(&name, &registration.get_resume_request()),
             };
             let slot = self.create_slot(registration, phase);
             self.slots.lock().insert(name, slot.clone());

@@ -27,6 +27,14 @@ pub struct Registration {
     pub is_detaching: bool,
 }
 
+impl Registration {
+    /// Names the device that clients use, since other gateways may have left devices of one snapshot.
+    pub fn get_resume_request(&self) -> AttachmentRequest {
+        let device = self.report.as_ref().and_then(|report| report.device.clone());
+        AttachmentRequest { device: device.or(self.request.device.clone()), ..self.request.clone() }
+    }
+}
+
 /// A locked directory in `--state-dir`, with one file for each [`Registration`].
 pub struct Registry {
     pub directory: StateDirectory,
