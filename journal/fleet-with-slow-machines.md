@@ -40,7 +40,9 @@ Replacing slow peers worked: the slow server's neighbours had mean commits of 55
 But each owner changed its set three times a minute, since the slow server's free slots attracted the next owner. Owners now avoid a candidate that reports stalls.
 That was not measured alone, and the changes did not become rarer: 3.9 a minute for each server, in a run in which several servers were slow in turn.
 
-With a limit of 3% instead of 8%, servers were emptied for bursts of 3 to 6% that ended within a minute, and then filled again. The limit is now 5%, which these runs did not measure.
+With a limit of 3% instead of 8%, servers were emptied for bursts of 3 to 6% that ended within a minute, and then filled again. At 5%, two random stalls of 300 ms within 5 s
+emptied a server in `random_stalls_of_all_servers_cause_no_moves`. So the limit stays at 8%, which these runs did not measure with the new signal. By calculation, the slow server
+reports about 20%.
 
 ## Failures at peak
 

@@ -5,7 +5,7 @@ use crate::load::{Lateness, ServerLoad};
 
 /// A server with less sustained lateness keeps its volumes, whatever the others report.
 pub(crate) const MIN_SOURCE_LATENESS: Lateness =
-    Lateness { stall_fraction: 0.05, log_write_seconds: 0.25 };
+    Lateness { stall_fraction: 0.08, log_write_seconds: 0.25 };
 const MEDIAN_FACTOR: f64 = 4.0;
 /// The hysteresis: a target's limit is this fraction of the limit at which its volumes would leave.
 const TARGET_LIMIT_FRACTION: f64 = 0.5;
