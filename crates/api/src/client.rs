@@ -2,9 +2,11 @@
 // The client never runs in the simulator.
 #![allow(clippy::disallowed_methods)]
 
+mod tenants;
 mod transport;
 
 use reqwest::Method;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use transport::{Client, ClientConfig};
 
@@ -24,9 +26,10 @@ impl Client {
     /// Calls `visit` with each page of the list as it arrives.
     pub async fn visit_volumes<E: From<ApiError>>(
         &self,
+        filter: &VolumeFilter,
         visit: impl FnMut(Vec<VolumeSummary>) -> std::result::Result<(), E>,
     ) -> std::result::Result<(), E> {
-        self.visit_pages("volumes", visit).await
+        self.visit_pages("volumes", |page| ListVolumesRequest::new(page, filter), visit).await
     }
 
     pub async fn get_volume(&self, name: &str) -> Result<VolumeInfo> {
@@ -245,24 +248,33 @@ impl Client {
     }
 
     async fn list_all<T: DeserializeOwned>(&self, path: &str) -> Result<Vec<T>> {
+        self.collect_pages(path, |page| page).await
+    }
+
+    async fn collect_pages<T: DeserializeOwned, Q: Serialize>(
+        &self,
+        path: &str,
+        create_query: impl Fn(PageRequest) -> Q,
+    ) -> Result<Vec<T>> {
         let mut items = Vec::new();
         let consume = |page| {
             items.extend(page);
             Ok::<_, ApiError>(())
         };
-        self.visit_pages(path, consume).await?;
+        self.visit_pages(path, create_query, consume).await?;
         Ok(items)
     }
 
     /// The first page has the default length, so it arrives early. The others are as long as allowed.
-    async fn visit_pages<T: DeserializeOwned, E: From<ApiError>>(
+    async fn visit_pages<T: DeserializeOwned, Q: Serialize, E: From<ApiError>>(
         &self,
         path: &str,
+        create_query: impl Fn(PageRequest) -> Q,
         mut visit: impl FnMut(Vec<T>) -> std::result::Result<(), E>,
     ) -> std::result::Result<(), E> {
         let mut request = PageRequest::default();
         loop {
-            let page: Page<T> = self.send_query(Method::GET, path, &request).await?;
+            let page: Page<T> = self.send_query(Method::GET, path, &create_query(request)).await?;
             visit(page.items)?;
             if page.next_cursor.is_none() {
                 return Ok(());

@@ -12,6 +12,7 @@ mod error;
 mod grant;
 mod maintenance;
 mod snapshots;
+mod tenants;
 mod usage;
 mod volumes;
 
@@ -23,6 +24,7 @@ pub use grant::*;
 pub use maintenance::*;
 pub use snapdisk_model::*;
 pub use snapshots::*;
+pub use tenants::*;
 pub use usage::*;
 pub use volumes::*;
 

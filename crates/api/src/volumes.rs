@@ -3,13 +3,18 @@
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{DurabilityClass, SnapshotSchedule, SpaceUsage};
+use crate::{DurabilityClass, Labels, SnapshotSchedule, SpaceUsage};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VolumeInfo {
     pub name: String,
     /// Unlike the name, never reused.
     pub id: String,
+    #[serde(default)]
+    pub tenant: Option<String>,
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub labels: Labels,
     pub size_bytes: u64,
     /// The logical block size of its kernel devices. Null for some imported and older volumes.
     pub sector_size_bytes: Option<u64>,
@@ -59,6 +64,11 @@ pub struct AttachmentInfo {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VolumeSummary {
     pub name: String,
+    #[serde(default)]
+    pub tenant: Option<String>,
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub labels: Labels,
     pub size_bytes: u64,
     pub created_at_unix_seconds: u64,
     pub owner: Option<String>,
@@ -81,6 +91,12 @@ pub struct CreateVolumeRequest {
     /// Null for the cluster's `default_durability`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub durability: Option<DurabilityClass>,
+    /// Null for the credential's tenant, if it has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<String>,
+    #[serde(default, skip_serializing_if = "Labels::is_empty")]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub labels: Labels,
 }
 
 /// An absent field keeps its setting.
@@ -99,6 +115,10 @@ pub struct UpdateVolumeRequest {
     /// change is refused while a client is connected or the volume is attached.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub single_writer: Option<bool>,
+    /// The labels to add or replace. An empty value removes a label.
+    #[serde(skip_serializing_if = "Labels::is_empty")]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub labels: Labels,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -127,6 +147,12 @@ pub struct ForkVolumeRequest {
     /// Null for the source's class.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub durability: Option<DurabilityClass>,
+    /// Null for the credential's tenant or, if it has none, the source's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<String>,
+    #[serde(default, skip_serializing_if = "Labels::is_empty")]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub labels: Labels,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -82,11 +82,10 @@ fn requests_without_a_class_have_the_released_encoding() {
     let create = snapdisk_api::CreateVolumeRequest {
         name: "a".into(),
         size_bytes: 512,
-        sector_size_bytes: None,
-        durability: None,
+        ..Default::default()
     };
     assert_eq!(serde_json::json!(create), serde_json::json!({ "name": "a", "size_bytes": 512 }));
     let fork =
-        snapdisk_api::ForkVolumeRequest { name: "a".into(), snapshot: None, durability: None };
+        snapdisk_api::ForkVolumeRequest { name: "a".into(), snapshot: None, ..Default::default() };
     assert_eq!(serde_json::json!(fork), serde_json::json!({ "name": "a", "snapshot": null }));
 }

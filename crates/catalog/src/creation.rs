@@ -11,6 +11,8 @@
 //! Anyone may swap a `Creating` manifest to a tombstone. That frees the name and makes step 4 fail,
 //! after which the creator starts again with a new identifier.
 
+mod admission;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -31,6 +33,7 @@ use snapdisk_records::{
 use snapdisk_runtime::{Backoff, Runtime};
 use snapdisk_store::{ETag, Store};
 
+pub use self::admission::reserve_quota;
 use crate::errors::convert_store_error;
 use crate::limits::validate_size;
 use crate::lookup::{Binding, find_affected_volume, read_binding};
@@ -41,8 +44,11 @@ use crate::request_ids::{
 };
 use crate::settings::NewVolume;
 use crate::source_cache::{ForkSource, SourceCache};
+use crate::tenants::QuotaRouter;
 use crate::volume_ids::draw_volume_id;
-use crate::{Edit, Precondition, Router, find_content_source, find_snapshot};
+use crate::{
+    Edit, Precondition, Router, find_content_source, find_snapshot, maintain_filter_indexes,
+};
 
 const INITIAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -64,6 +70,8 @@ pub struct Creator {
     pub(crate) runtime: Runtime,
     pub(crate) store: Store,
     pub(crate) config: CreationConfig,
+    /// Needed for the volumes of tenants.
+    quota_router: Option<Arc<dyn QuotaRouter>>,
     fork_sources: Mutex<BTreeMap<VolumeId, Weak<ForkSourceQueue>>>,
     source_cache: SourceCache,
     recent_requests: Mutex<RecentRequests>,
@@ -111,6 +119,7 @@ impl Creator {
             runtime,
             store,
             config,
+            quota_router: None,
             fork_sources: Mutex::default(),
             source_cache: SourceCache::default(),
             recent_requests: Mutex::default(),
@@ -137,7 +146,7 @@ impl Creator {
                 NameState::CreatedByRequest(manifest) => return Ok(*manifest),
             };
             check_refused_ids(&free_name.refused_request_ids, name, request_id)?;
-            let Some(draft) = self.create_draft(name, &free_name, None).await? else { continue };
+            let Some(draft) = self.create_draft(volume, &free_name, None).await? else { continue };
             self.verify_free_name(&draft, &free_name).await?;
             let content = self.bind_name(&draft, &free_name).await?;
             let content = content.then(|| Manifest { size_bytes, ..draft.value.clone() });
@@ -201,10 +210,13 @@ impl Creator {
             if let Some((owner, snapshot)) = volume.first_owner.zip(named) {
                 owner.start_prefetch(source.id, &snapshot.root);
             }
-            let origin = (source.id, named.map(|it| it.root_id).unwrap_or_default());
-            let (snapshot, draft) = tokio::join!(biased; get_snapshot, self.create_draft(name, &free_name, Some(origin)));
+            let tenant = source.tenant.clone();
+            let origin =
+                (source.id, named.map(|it| it.root_id).unwrap_or_default(), tenant.as_deref());
+            let (snapshot, draft) = tokio::join!(biased; get_snapshot, self.create_draft(volume, &free_name, Some(origin)));
             let Some(draft) = draft? else { continue };
-            let source = snapshot.map(|snapshot| ForkSource { volume: source.id, snapshot });
+            let source =
+                snapshot.map(|snapshot| ForkSource { volume: source.id, tenant, snapshot });
             let content = match &source {
                 Ok(source) => {
                     let parent = async {
@@ -238,14 +250,15 @@ impl Creator {
         source: &ForkSource,
         volume: NewVolume<'_>,
     ) -> Result<Option<Manifest>, CatalogError> {
-        let (name, origin) = (volume.name, Some((source.volume, source.snapshot.root_id)));
+        let (name, origin) =
+            (volume.name, Some((source.volume, source.snapshot.root_id, source.tenant.as_deref())));
         validate_name("volume", name)?;
         self.runtime.mark_coverage("catalog_fork_source_cached");
         // A client waits for its first read, so the draft overlaps the lookup of a probably unused name.
         let unused_name = FreeName::default();
         let early_draft = OptionFuture::from(volume.first_owner.map(|owner| {
             owner.start_prefetch(source.volume, &source.snapshot.root);
-            self.create_draft(name, &unused_name, origin)
+            self.create_draft(volume, &unused_name, origin)
         }));
         let (name_state, early_draft) =
             tokio::join!(biased; self.check_name(request_id, name), early_draft);
@@ -271,7 +284,7 @@ impl Creator {
         let draft = match early_draft {
             Some(draft) if free_name.etag.is_some() => self.adopt_name(draft, &free_name).await?,
             Some(draft) => Some(draft),
-            None => self.create_draft(name, &free_name, origin).await?,
+            None => self.create_draft(volume, &free_name, origin).await?,
         };
         let Some(draft) = draft else { return Ok(None) };
         // The name of a damaged source may denote another volume by now.
@@ -305,6 +318,8 @@ impl Creator {
     ) -> Result<Option<Versioned<Manifest>>, CatalogError> {
         let next = Manifest {
             origin: draft.origin,
+            tenant: draft.tenant.clone(),
+            labels: draft.labels.clone(),
             ..self.create_manifest(draft.id, &draft.name, free_name)
         };
         // The version record of step 4 also covers this commit.
@@ -357,19 +372,20 @@ impl Creator {
         }
     }
 
-    /// Step 1. `origin` is a fork's parent and pinned root. Returns `None` if a collector has already abandoned the volume.
+    /// Step 1. `origin` is a fork's parent, its pinned root and its tenant.
+    /// Returns `None` if a collector has already abandoned the volume.
     async fn create_draft(
         &self,
-        name: &str,
+        volume @ NewVolume { name, .. }: NewVolume<'_>,
         free_name: &FreeName,
-        origin: Option<(VolumeId, SnapshotId)>,
+        origin: Option<(VolumeId, SnapshotId, Option<&str>)>,
     ) -> Result<Option<Versioned<Manifest>>, CatalogError> {
         let id = draw_volume_id(&self.runtime, &self.store, name);
         let entry = IndexEntry { name: name.to_owned(), volume: id };
-        let manifest = Manifest {
+        let mut manifest = Manifest {
             // A hidden snapshot may not exist yet. The parent is enough for the collector of an
             // abandoned fork, which goes on to collect the parent and its stale pins.
-            origin: origin.map(|(volume, snapshot)| ForkOrigin {
+            origin: origin.map(|(volume, snapshot, _)| ForkOrigin {
                 volume,
                 snapshot,
                 depth: 0,
@@ -377,6 +393,7 @@ impl Creator {
             }),
             ..self.create_manifest(id, name, free_name)
         };
+        volume.apply_to_draft(&mut manifest, origin.and_then(|(.., tenant)| tenant));
         let (key, entry_key) = (get_manifest_key(id), entry.get_key());
         let create_manifest =
             async { Ok(create_unique_record(&self.store, &key, manifest).await?) };
@@ -417,7 +434,7 @@ impl Creator {
         draft: &Manifest,
         free_name: &FreeName,
         precondition: Precondition,
-        ForkSource { volume, snapshot }: &ForkSource,
+        ForkSource { volume, snapshot, .. }: &ForkSource,
         read_parent: impl Future<Output = Result<Option<Versioned<Manifest>>, CatalogError>>,
     ) -> Result<Option<Manifest>, CatalogError> {
         let pin = Pin { parent: *volume, snapshot: snapshot.root_id, child: draft.id };
@@ -468,6 +485,7 @@ impl Creator {
         let next = match content {
             Some(mut ready) => {
                 volume.apply(&mut ready);
+                Box::pin(self.admit_volume(draft, &ready)).await?;
                 ready.finish_creation(request_id.0);
                 record_request(&mut ready, request_id);
                 if let Some(owner) = volume.first_owner
@@ -484,6 +502,7 @@ impl Creator {
         let is_created = current.creation_request_id.is_some();
         if !is_created {
             self.runtime.mark_coverage("catalog_creation_restarted");
+            maintain_filter_indexes(&self.store, &current, &[]).await?;
         }
         Ok(is_created.then_some(current.value))
     }

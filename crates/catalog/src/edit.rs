@@ -16,6 +16,7 @@ use snapdisk_store::Store;
 use crate::errors::{
     create_in_use_error, create_missing_volume_error, create_pending_replay_error,
 };
+use crate::filter_index::{LabelChanges, apply_label_changes};
 use crate::find_snapshot;
 use crate::limits::{BACKGROUND_LIMIT_FACTOR, MAX_SNAPSHOT_COUNT, validate_size};
 use crate::precondition::Precondition;
@@ -72,6 +73,8 @@ pub enum UserEdit {
     },
     SetSchedule(Option<Schedule>),
     Configure(VolumeSettings),
+    /// The index entries of the new labels must exist.
+    SetLabels(LabelChanges),
     Restore {
         snapshot: String,
         unsaved_writes: UnsavedWrites,
@@ -310,6 +313,7 @@ impl UserEdit {
                 }
                 settings.apply(manifest);
             }
+            UserEdit::SetLabels(changes) => apply_label_changes(manifest, changes)?,
             UserEdit::RecordMove => {}
         }
         Ok(None)

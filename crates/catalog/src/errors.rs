@@ -8,11 +8,17 @@ pub(crate) fn convert_store_error(error: StoreError) -> CatalogError {
     ObjectError::from(error).into()
 }
 
-pub(crate) fn create_missing_volume_error(name: &str) -> CatalogError {
+pub fn create_missing_volume_error(name: &str) -> CatalogError {
     CatalogError::NotFound(format!("volume {name} does not exist"))
 }
 
 pub(crate) fn create_unreadable_manifest_error(name: &str, cause: ObjectError) -> CatalogError {
+    // The volume may be another tenant's.
+    if cause.is_damage() && crate::access_scope::is_access_scoped() {
+        return CatalogError::Damaged(format!(
+            "volume {name} needs a repair by the cluster's operator"
+        ));
+    }
     let mut error = CatalogError::from(cause);
     if let CatalogError::Damaged(message) = &mut error {
         *message += &format!(

@@ -3,11 +3,13 @@
 //! A name record holds the identifier of the newest volume of that name, whose manifest decides
 //! whether the name is taken. Every later change is an [`Edit`] of one manifest.
 
+mod access_scope;
 mod bare_name;
 mod creation;
 mod damage;
 mod edit;
 mod errors;
+mod filter_index;
 mod first_owner;
 mod limits;
 mod listing;
@@ -22,18 +24,26 @@ mod routing;
 pub mod schedule;
 mod settings;
 mod source_cache;
+pub mod tenants;
 mod unrecoverable;
 mod volume_ids;
 
+pub use access_scope::{AccessScope, is_access_scoped, is_foreign_volume, run_in_scope};
 pub use bare_name::{BareName, StoredExportRecord};
-pub use creation::{CreationConfig, Creator, abandon_creation, write_pin};
+pub use creation::{CreationConfig, Creator, abandon_creation, reserve_quota, write_pin};
 pub use damage::read_indexed_manifest;
 pub use damage::{DISCARDED_EPOCH, discard_damaged_manifest, is_name_reused};
 pub use edit::{Edit, EditOutcome, UnsavedWrites, UserEdit};
-pub use errors::{create_in_use_error, create_pending_replay_error, create_unknown_result_error};
+pub use errors::{
+    create_in_use_error, create_missing_volume_error, create_pending_replay_error,
+    create_unknown_result_error,
+};
+pub use filter_index::{
+    LabelIndexUpdate, create_label_changes, get_label_values, maintain_filter_indexes,
+};
 pub use first_owner::FirstOwner;
 pub use limits::{BACKGROUND_LIMIT_FACTOR, MAX_SNAPSHOT_COUNT, MAX_VOLUME_SIZE_BYTES};
-pub use listing::{list_index_page, read_listed_manifest};
+pub use listing::{list_filtered_index_page, list_index_page, read_listed_manifest};
 pub use lookup::{
     find_content_source, find_request_volume, find_snapshot, find_snapshot_source, find_volume,
 };

@@ -3,11 +3,12 @@
 use futures::future::try_join_all;
 use snapdisk_format::catalog::{IndexEntry, SHARD_COUNT, get_index_prefix};
 use snapdisk_format::manifest::{Manifest, VolumeState};
-use snapdisk_model::{CatalogError, Page, PageRequest, validate_name};
+use snapdisk_model::{CatalogError, Page, PageRequest, VolumeFilter, validate_name};
 use snapdisk_records::ObjectError;
 use snapdisk_store::Store;
 
 use crate::errors::convert_store_error;
+use crate::filter_index::{list_index_prefixes, list_intersection};
 use crate::{is_name_reused, read_indexed_manifest};
 
 /// Returns the manifest of `entry` if the volume is ready, and an error if it may be.
@@ -30,13 +31,29 @@ pub async fn list_index_page(
     store: &Store,
     request: &PageRequest,
 ) -> Result<Page<IndexEntry>, CatalogError> {
+    list_filtered_index_page(store, request, &VolumeFilter::default()).await
+}
+
+/// The pages contain every volume that `filter` selects, and possibly others with its prefix.
+pub async fn list_filtered_index_page(
+    store: &Store,
+    request: &PageRequest,
+    filter: &VolumeFilter,
+) -> Result<Page<IndexEntry>, CatalogError> {
+    filter.validate_fields()?;
     let limit = request.get_limit()?;
     let store = &store.limit_retries();
     let cursor = &request.cursor.as_deref().map(normalize_cursor).transpose()?;
+    let (prefixes, name_prefix) = (list_index_prefixes(filter), &filter.name_prefix);
+    if !prefixes.is_empty() {
+        return Ok(
+            list_intersection(store, &prefixes, name_prefix, cursor.as_deref(), limit).await?
+        );
+    }
     let shards = (0..SHARD_COUNT).map(|shard| async move {
         let prefix = get_index_prefix(shard);
         let start_after = cursor.as_ref().map(|cursor| format!("{prefix}{cursor}"));
-        store.list_page(&prefix, start_after.as_deref()).await
+        store.list_page(&(prefix + name_prefix), start_after.as_deref()).await
     });
     let mut entries = Vec::new();
     // The merge is complete only up to the earliest end of a truncated page.

@@ -9,6 +9,7 @@ use snapdisk_records::{
 };
 use snapdisk_store::Store;
 
+use crate::access_scope::check_access;
 use crate::errors::{
     create_missing_volume_error, create_unknown_result_error, create_unreadable_manifest_error,
 };
@@ -89,9 +90,18 @@ pub async fn find_volume(store: &Store, name: &str) -> Result<Versioned<Manifest
     let record = read_name_record(store, name, IndexListing::AfterMiss).await?;
     let record = record.ok_or_else(|| create_missing_volume_error(name))?;
     let manifest = read_manifest(store, record.volume).await;
-    Some(manifest.map_err(|error| create_unreadable_manifest_error(name, error))?)
-        .filter(|manifest| manifest.state == VolumeState::Ready)
-        .ok_or_else(|| create_missing_volume_error(name))
+    require_ready_volume(name, manifest)
+}
+
+fn require_ready_volume(
+    name: &str,
+    manifest: Result<Versioned<Manifest>, ObjectError>,
+) -> Result<Versioned<Manifest>, CatalogError> {
+    let manifest = manifest.map_err(|error| create_unreadable_manifest_error(name, error))?;
+    if manifest.state != VolumeState::Ready {
+        return Err(create_missing_volume_error(name));
+    }
+    check_access(&manifest).map(|()| manifest)
 }
 
 /// Like [`find_volume`], for a caller that needs only the snapshots. See [`read_snapshot_source`].
@@ -101,10 +111,7 @@ pub async fn find_snapshot_source(
 ) -> Result<Versioned<Manifest>, CatalogError> {
     let record = read_name_record(store, name, IndexListing::AfterMiss).await?;
     let id = record.ok_or_else(|| create_missing_volume_error(name))?.volume;
-    let source = read_snapshot_source(store, id).await;
-    Some(source.map_err(|error| create_unreadable_manifest_error(name, error))?)
-        .filter(|source| source.state == VolumeState::Ready)
-        .ok_or_else(|| create_missing_volume_error(name))
+    require_ready_volume(name, read_snapshot_source(store, id).await)
 }
 
 /// Returns the manifest that has the snapshot `snapshot_name` or, for `None`, the head of `name`.
@@ -132,6 +139,7 @@ pub async fn find_request_volume(
             find_affected_volume(store, manifest, request_id).await
         }
         Some(Binding { manifest, was_archived, .. }) if manifest.state == VolumeState::Ready => {
+            check_access(&manifest)?;
             check_not_archived(store, &manifest, request_id, was_archived).await.map(|()| manifest)
         }
         _ => Err(create_missing_volume_error(name)),
@@ -151,7 +159,7 @@ pub(crate) async fn find_affected_volume(
             .filter(|predecessor| is_request_applied(predecessor, request_id))
             .ok_or_else(|| create_unknown_result_error(name))?;
     }
-    Ok(manifest)
+    check_access(&manifest).map(|()| manifest)
 }
 
 /// Returns the visible snapshot `name`, which may be any text.

@@ -11,6 +11,7 @@ use snapdisk_format::manifest::VolumeState;
 use snapdisk_model::{CatalogError, MutationError, RequestId};
 use snapdisk_records::{RequestArchive, archive_manifest_requests, swap_record};
 
+use crate::access_scope::is_foreign_volume;
 use crate::creation::FreeName;
 use crate::errors::{convert_store_error, create_unknown_result_error};
 use crate::lookup::{Binding, read_binding};
@@ -111,6 +112,10 @@ impl Creator {
                 } else if manifest.refused_request_ids.contains(&request_id.0) {
                     return Ok(true);
                 } else if manifest.state == VolumeState::Ready {
+                    // A tenant's request changes no other tenant's manifest. The archive keeps the refusal.
+                    if is_foreign_volume(&manifest) {
+                        return Ok(true);
+                    }
                     match router.edit_volume(manifest, Edit::RefuseRequest(request_id)).await {
                         Ok(_) | Err(CatalogError::NotFound(_)) => continue,
                         Err(error) => return Err(error),

@@ -12,6 +12,7 @@ use snapdisk_records::{
 use snapdisk_runtime::{Backoff, Runtime};
 use snapdisk_store::Store;
 
+use crate::access_scope::is_access_scoped;
 use crate::errors::{create_missing_volume_error, create_unreadable_manifest_error};
 use crate::lookup::{find_affected_volume, read_request_manifest, read_request_record};
 use crate::name_repair::IndexListing;
@@ -73,7 +74,7 @@ pub async fn edit_expected_volume(
         (
             Err(ObjectError::Missing { .. } | ObjectError::Corrupt { .. }),
             UserEdit::Delete { with_snapshots: true, force: true },
-        ) => {
+        ) if !is_access_scoped() => {
             check_archive(store, name, request_id).await?;
             require_expected_id(record.volume)?;
             discard_damaged_manifest(runtime, store, record.volume, name, Some(request_id)).await?

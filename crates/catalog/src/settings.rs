@@ -3,8 +3,8 @@
 use std::num::NonZeroU64;
 
 use serde::{Deserialize, Serialize};
-use snapdisk_format::manifest::{Durability, Manifest, SectorSizeRecord};
-use snapdisk_model::CatalogError;
+use snapdisk_format::manifest::{Durability, Label, Manifest, SectorSizeRecord};
+use snapdisk_model::{CatalogError, Labels};
 
 use crate::first_owner::FirstOwner;
 
@@ -55,9 +55,20 @@ pub struct NewVolume<'a> {
     pub is_temporary: bool,
     /// `None` creates the volume without an owner.
     pub first_owner: Option<&'a dyn FirstOwner>,
+    /// In a fork, `None` stands for the source's tenant.
+    pub tenant: Option<&'a str>,
+    pub labels: &'a Labels,
 }
 
 impl NewVolume<'_> {
+    /// The draft names the index entries, so that a collector finds those of an abandoned creation.
+    pub(crate) fn apply_to_draft(self, draft: &mut Manifest, source_tenant: Option<&str>) {
+        draft.tenant = self.tenant.or(source_tenant).map(str::to_owned);
+        for (key, value) in self.labels {
+            draft.labels.insert(key.clone(), Label { value: value.clone(), tag: 0 });
+        }
+    }
+
     pub(crate) fn apply(self, manifest: &mut Manifest) {
         self.settings.apply(manifest);
         manifest.is_temporary = self.is_temporary;
@@ -67,6 +78,14 @@ impl NewVolume<'_> {
 
 impl<'a> From<&'a str> for NewVolume<'a> {
     fn from(name: &'a str) -> Self {
-        Self { name, settings: VolumeSettings::default(), is_temporary: false, first_owner: None }
+        static NO_LABELS: Labels = Labels::new();
+        Self {
+            name,
+            settings: VolumeSettings::default(),
+            is_temporary: false,
+            first_owner: None,
+            tenant: None,
+            labels: &NO_LABELS,
+        }
     }
 }

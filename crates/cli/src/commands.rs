@@ -14,6 +14,7 @@ mod server;
 mod settings;
 mod snapshot;
 mod store;
+mod tenant;
 mod top;
 mod volume;
 
@@ -52,6 +53,9 @@ pub enum Command {
     /// Create, list, compare and delete snapshots
     #[command(subcommand)]
     Snapshot(snapshot::Command),
+    /// Create tenants, set their quotas and show their usage
+    #[command(subcommand)]
+    Tenant(tenant::Command),
     Attach(attach::Arguments),
     Reload(reload::Arguments),
     Detach(volume::DetachArguments),
@@ -84,6 +88,7 @@ impl Command {
             }
             Self::Volume(command) => run_single_threaded(volume::run(command, options)),
             Self::Snapshot(command) => run_single_threaded(snapshot::run(command, options)),
+            Self::Tenant(command) => run_single_threaded(tenant::run(command, options)),
             Self::Attach(arguments) => attach::run(&arguments, options),
             Self::Detach(arguments) => run_single_threaded(volume::run_detach(arguments, options)),
             Self::Host(arguments) => host::run(arguments, options),

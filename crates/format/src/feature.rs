@@ -30,6 +30,8 @@ pub enum Feature {
     PeerConfirmation,
     /// [`crate::manifest::Manifest::creating_command`].
     AttachedForks,
+    /// Tenants, labels and [`crate::manifest::Manifest::io_totals`].
+    Tenants,
 }
 
 /// A request needs a [`Feature`] whose format version the cluster has not activated.
@@ -75,6 +77,7 @@ impl Feature {
             Self::SingleWriter => 4,
             Self::PeerConfirmation => 4,
             Self::AttachedForks => 4,
+            Self::Tenants => 4,
         }
     }
 }

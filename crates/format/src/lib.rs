@@ -14,6 +14,7 @@ pub mod page;
 pub mod request;
 pub mod root;
 pub mod snapshot_hold;
+pub mod tenant;
 pub mod working_set;
 
 pub use feature::{Feature, InactiveFeatureError};

@@ -1,5 +1,6 @@
 //! The volume manifest: the one authority on a volume's content, owner and snapshots.
 
+mod accounting;
 mod attachment;
 mod generation;
 mod invariants;
@@ -12,8 +13,11 @@ mod snapshot;
 mod transitions;
 pub mod write_loss;
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::accounting::{IoTotals, Label};
 pub use self::attachment::{
     Attachment, CommandDigest, EndpointId, GatewayPosition, LatestAttachment, WriteHash,
 };
@@ -38,6 +42,14 @@ use crate::{
 pub struct Manifest {
     pub id: VolumeId,
     pub name: String,
+    /// Never changes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<String>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub labels: BTreeMap<String, Label>,
+    /// As of the last commit by an owner.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub io_totals: IoTotals,
     /// Grows by one with each compare-and-swap.
     pub version: u64,
     /// Random, so that the bodies of two writers never have the same ETag.
@@ -159,6 +171,9 @@ impl Manifest {
         Self {
             id,
             name: name.to_owned(),
+            tenant: None,
+            labels: BTreeMap::new(),
+            io_totals: IoTotals::default(),
             version: 0,
             commit_id: 0,
             state,

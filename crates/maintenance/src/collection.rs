@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use snapdisk_catalog::{
     Edit, abandon_creation, create_pending_replay_error, discard_damaged_manifest, is_name_reused,
-    read_indexed_manifest, restore_index_entry,
+    maintain_filter_indexes, read_indexed_manifest, restore_index_entry,
 };
 use snapdisk_format::catalog::{IndexEntry, Pin, SHARD_COUNT, get_origin_marker_key};
 use snapdisk_format::keys::{get_manifest_key, get_snapshot_copy_key, get_version_record_key};
@@ -283,6 +283,11 @@ impl Collector<'_> {
             }
         }
         self.release_origin(&usage).await?;
+        if !self.is_dry_run {
+            let (store, entries) = (&self.maintainer.store, &inventory.label_entries);
+            self.collection.request_count +=
+                Box::pin(maintain_filter_indexes(store, &self.manifest, entries)).await?;
+        }
         if self.manifest.state == VolumeState::Tombstone {
             // Last, so that an interrupted collection is found again.
             let entry = IndexEntry { name: self.manifest.name.clone(), volume: self.manifest.id };

@@ -9,6 +9,7 @@ use snapdisk_format::keys::{
 };
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::snapshot_hold::SnapshotHold;
+use snapdisk_format::tenant::LabelEntry;
 use snapdisk_format::{Epoch, ObjectId, SegmentId, SegmentPosition, VolumeId};
 use snapdisk_records::ObjectError;
 use snapdisk_store::{CompleteListing, ListedObject, Store};
@@ -23,6 +24,8 @@ pub(crate) struct Inventory {
     pub child_entries: Vec<Pin>,
     pub holds: Vec<SnapshotHold>,
     pub leases: Vec<SnapshotLease>,
+    /// The entries in the index of labels that have a marker.
+    pub label_entries: Vec<LabelEntry>,
     pub working_set: Option<ListedObject>,
     /// The origin marker, the version record and the copy of the snapshots.
     pub redundant_keys: Vec<String>,
@@ -55,6 +58,8 @@ impl Inventory {
                 inventory.holds.push(hold);
             } else if let Some(lease) = SnapshotLease::parse_key(&object.key) {
                 inventory.leases.push(lease);
+            } else if let Some(entry) = LabelEntry::parse_marker_key(volume, &object.key) {
+                inventory.label_entries.push(entry);
             } else if object.key == get_working_set_key(volume) {
                 inventory.working_set = Some(object.clone());
             } else if object.key == get_snapshot_copy_key(volume)

@@ -4,6 +4,7 @@
 //! self-describing encoding.
 
 mod error;
+mod labels;
 mod names;
 mod paging;
 mod reports;
@@ -11,6 +12,7 @@ mod request;
 mod temporary;
 
 pub use error::*;
+pub use labels::*;
 pub use names::*;
 pub use paging::*;
 pub use reports::*;

@@ -2,6 +2,7 @@
 
 use snapdisk_format::cluster::ClusterRecord;
 use snapdisk_format::log::LogState;
+use snapdisk_format::tenant::TenantRecord;
 use snapdisk_runtime::Runtime;
 
 pub trait VersionedRecord {
@@ -21,4 +22,4 @@ macro_rules! implement_versioned_record {
     )*};
 }
 
-implement_versioned_record!(ClusterRecord, LogState);
+implement_versioned_record!(ClusterRecord, LogState, TenantRecord);

@@ -7,8 +7,10 @@ use async_trait::async_trait;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, CatalogError, ErrorCode};
+use snapdisk_catalog::tenants::{QuotaDecision, QuotaRequest, QuotaRouter};
 use snapdisk_catalog::{
-    Edit, EditOutcome, Router, UserEdit, edit_ownerless_volume, edit_unrecoverable_volume,
+    CreationConfig, Edit, EditOutcome, Router, UserEdit, edit_ownerless_volume,
+    edit_unrecoverable_volume, reserve_quota,
 };
 use snapdisk_cluster::{
     Cluster, IfOwnerless, Membership, Mover, Node, OwnerError, Peers, Placement, Routed,
@@ -23,6 +25,8 @@ use snapdisk_volume::EditBatcher;
 use snapdisk_volume::volume::{ReleaseKind, Volume};
 use tokio::sync::Semaphore;
 
+use crate::quota_router::QuotaCoordinator;
+
 /// Bounds the connections of all concurrent [`IsSnapshotOpen`] calls of one server.
 const MAX_SNAPSHOT_CALL_COUNT: usize = 256;
 
@@ -35,11 +39,17 @@ pub(crate) struct EditRouter {
     mover: Arc<Mover>,
     maintainer: Arc<Maintainer>,
     batcher: EditBatcher,
+    pub quota_coordinator: QuotaCoordinator,
+    creation_config: CreationConfig,
     snapshot_call_permits: Arc<Semaphore>,
 }
 
 impl EditRouter {
-    pub fn new(cluster: &Cluster, maintainer: Arc<Maintainer>) -> Self {
+    pub fn new(
+        cluster: &Cluster,
+        maintainer: Arc<Maintainer>,
+        creation_config: CreationConfig,
+    ) -> Self {
         Self {
             node: cluster.node.clone(),
             membership: cluster.membership.clone(),
@@ -48,6 +58,8 @@ impl EditRouter {
             mover: cluster.mover.clone(),
             maintainer,
             batcher: EditBatcher::new(cluster.node.runtime.clone()),
+            quota_coordinator: QuotaCoordinator::new(cluster),
+            creation_config,
             snapshot_call_permits: Arc::new(Semaphore::new(MAX_SNAPSHOT_CALL_COUNT)),
         }
     }
@@ -128,6 +140,10 @@ impl Router for EditRouter {
         mut manifest: Versioned<Manifest>,
         edit: Edit,
     ) -> Result<EditOutcome, CatalogError> {
+        if let Some(request) = QuotaRequest::for_edit(&manifest, &edit)? {
+            let Node { runtime, store, .. } = &*self.node;
+            Box::pin(reserve_quota(runtime, store, &self.creation_config, self, request)).await?;
+        }
         loop {
             if let Some(outcome) = edit_ownerless_volume(
                 &self.node.runtime,
@@ -179,6 +195,13 @@ impl Router for EditRouter {
                 Err(error) => return Err(error.into_catalog_error()),
             }
         }
+    }
+}
+
+#[async_trait]
+impl QuotaRouter for EditRouter {
+    async fn request_quota(&self, request: QuotaRequest) -> Result<QuotaDecision, CatalogError> {
+        self.quota_coordinator.route_request(request).await
     }
 }
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use snapdisk_api::{ApiError, Page, PageRequest, VolumeSummary};
-use snapdisk_catalog::{list_index_page, read_listed_manifest};
+use snapdisk_api::{ApiError, Page, PageRequest, VolumeFilter, VolumeSummary};
+use snapdisk_catalog::{get_label_values, list_filtered_index_page, read_listed_manifest};
 use snapdisk_cluster::durability::encode_durability;
 use snapdisk_cluster::{Cluster, Node, ServerRequest};
 use snapdisk_format::catalog::IndexEntry;
@@ -61,29 +61,33 @@ impl VolumeLister {
         &self,
         request: PageRequest,
     ) -> Result<Page<VolumeSummary>, ApiError> {
-        self.list_selected_volumes(&request, |_| true).await
+        self.list_selected_volumes(&request, &VolumeFilter::default(), |_| true).await
     }
 
     /// Reads no manifest of a volume whose name `is_selected` rejects.
-    pub(crate) async fn list_selected_volumes(
+    pub async fn list_selected_volumes(
         &self,
         request: &PageRequest,
+        filter: &VolumeFilter,
         is_selected: impl Fn(&str) -> bool,
     ) -> Result<Page<VolumeSummary>, ApiError> {
         let _permit = self.listing_permits.acquire().await;
         let Page { items: mut entries, next_cursor } =
-            list_index_page(&self.node.store, request).await?;
+            list_filtered_index_page(&self.node.store, request, filter).await?;
         entries.retain(|entry| is_selected(&entry.name));
         let batches: Vec<_> = entries
             .chunks(VOLUMES_PER_BATCH)
             .map(|batch| SummarizeVolumes(batch.to_vec()))
             .collect();
-        let mut items = Vec::new();
+        let mut items = Vec::<VolumeSummary>::new();
         let consume = |summaries| items.extend(summaries);
         self.distributor
             .distribute_requests(self, batches.into_iter(), CONCURRENT_BATCHES_PER_MEMBER, consume)
             .await?;
-        items.sort_unstable_by(|left: &VolumeSummary, right| left.name.cmp(&right.name));
+        items.retain(|it| {
+            it.problem.is_some() || filter.matches_volume(it.tenant.as_deref(), &it.labels)
+        });
+        items.sort_unstable_by(|left, right| left.name.cmp(&right.name));
         Ok(Page { items, next_cursor })
     }
 
@@ -95,7 +99,9 @@ impl VolumeLister {
         match read_listed_manifest(&self.node.store, entry).await {
             Ok(manifest) => Ok(manifest.map(|manifest| VolumeSummary {
                 snapshot_count: manifest.iterate_visible_snapshots().count() as u64,
+                labels: get_label_values(&manifest),
                 name: manifest.name,
+                tenant: manifest.tenant,
                 size_bytes: manifest.size_bytes,
                 created_at_unix_seconds: manifest.created_at_unix_seconds,
                 owner: manifest.owner.map(|owner| owner.name),

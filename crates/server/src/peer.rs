@@ -13,6 +13,7 @@ use snapdisk_format::{LogId, VolumeId};
 use snapdisk_protocol::encode_message;
 
 use crate::connection::{ConfirmConnection, ForwardedClients, ReadClock};
+use crate::cumulative_usage::{GetIoTotals, MeasureVolumes, UsageReporter};
 use crate::edit_router::{CompactVolume, EditRouter, EditVolume, IsSnapshotOpen};
 use crate::gateway::{AttachVolume, RecordSectorSize};
 use crate::listing::{SummarizeVolumes, VolumeLister};
@@ -20,6 +21,7 @@ use crate::loss_source::GetLastWriteLoss;
 use crate::maintenance::{ChangeReporter, JobRunner, ReportChanges, RunJob};
 use crate::member_credentials::GetCredentialName;
 use crate::operations::{CreateAttachedFork, VolumeOperations};
+use crate::quota_router::{QuotaCoordinator, RequestQuota};
 use crate::usage::{SampleUsage, UsageSampler};
 
 /// The components that execute this crate's requests.
@@ -27,6 +29,8 @@ pub(crate) struct Handlers {
     pub jobs: JobRunner,
     pub change_reporter: ChangeReporter,
     pub usage: UsageSampler,
+    pub usage_reporter: UsageReporter,
+    pub quota_coordinator: QuotaCoordinator,
     pub lister: VolumeLister,
     pub edit_router: EditRouter,
     pub volumes: Arc<VolumeOperations>,
@@ -96,11 +100,13 @@ define_requests! {
         FenceLog,
         FindOpenConnections,
         GetCredentialName => forwarded_clients,
+        GetIoTotals => usage_reporter,
         GetStatus,
         ImportHistory,
         IsSnapshotOpen => edit_router,
         JoinPeerSet,
         ListCachedPieces,
+        MeasureVolumes => usage_reporter,
         PeerHeartbeat,
         Ping,
         ProbeStore,
@@ -109,6 +115,7 @@ define_requests! {
         ReportChanges => change_reporter,
         ReadExtent,
         ReportClosedLog,
+        RequestQuota => quota_coordinator,
         RunJob => jobs,
         SampleUsage => usage,
         SummarizeVolumes => lister,

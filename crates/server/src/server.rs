@@ -17,6 +17,7 @@ use snapdisk_runtime::{Disk, DurableFile, Listener, Network, Runtime, Task};
 use snapdisk_store::{Store, StoreBackend};
 
 use crate::connection::{ConnectionContext, ConnectionRegistry};
+use crate::cumulative_usage::UsageReporter;
 use crate::edit_router::EditRouter;
 use crate::gateway::sample_server_addresses;
 use crate::listener::ConnectionAcceptor;
@@ -27,6 +28,7 @@ use crate::memory::{MemoryPressure, MemoryState};
 use crate::operations::VolumeOperations;
 use crate::peer::Handlers;
 use crate::statistics::ServerStatistics;
+use crate::tenants::TenantOperations;
 use crate::usage::UsageSampler;
 use crate::{ServerConfig, StartError};
 
@@ -56,6 +58,8 @@ pub struct ServerState {
     pub volumes: Arc<VolumeOperations>,
     memory: MemoryState,
     pub lister: VolumeLister,
+    pub tenants: TenantOperations,
+    pub usage: UsageReporter,
     pub jobs: JobRunner,
     maintenance: Arc<MaintenanceService>,
     request_handlers: Arc<RequestHandlers>,
@@ -109,7 +113,8 @@ impl Server {
             creation.clone(),
             config.maintenance.job_requests_per_second,
         ));
-        let edit_router = EditRouter::new(&cluster, maintainer.clone());
+        let edit_router = EditRouter::new(&cluster, maintainer.clone(), creation.clone());
+        let usage = UsageReporter::new(&cluster, maintainer.clone());
         let volumes =
             VolumeOperations::new(&cluster, edit_router.clone(), maintainer.clone(), creation);
         let maintenance =
@@ -126,6 +131,8 @@ impl Server {
             tasks: Mutex::default(),
             volumes: Arc::new(volumes),
             lister: lister.clone(),
+            tenants: TenantOperations::new(&cluster, usage.clone()),
+            usage: usage.clone(),
             jobs: jobs.clone(),
             maintenance: Arc::new(maintenance),
             cluster,
@@ -136,6 +143,8 @@ impl Server {
             usage: server.create_usage_sampler(),
             forwarded_clients: server.connections.get_forwarded_clients(),
             change_reporter: server.maintenance.change_reporter.clone(),
+            usage_reporter: usage,
+            quota_coordinator: edit_router.quota_coordinator.clone(),
             jobs,
             lister,
             edit_router,

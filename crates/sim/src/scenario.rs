@@ -75,6 +75,9 @@ pub async fn run_scenario(simulation: &Simulation, config: ScenarioConfig) {
         require_progress(&cluster, "an interleaving", workload.run_interleaving(interleaving))
             .await;
     }
+    for _ in 0..workload.prepare_tenant_round().await {
+        require_progress(&cluster, "a tenant's requests", workload.run_tenant_wave()).await;
+    }
 }
 
 async fn require_progress(cluster: &Cluster, step: &str, future: impl Future<Output = ()>) {

@@ -89,6 +89,7 @@ pub(crate) fn choose_update_kind(edit: &Edit) -> UpdateKind {
             UserEdit::DeleteSnapshot { .. }
             | UserEdit::Resize { .. }
             | UserEdit::SetSchedule(_)
+            | UserEdit::SetLabels(_)
             | UserEdit::Configure(_)
             | UserEdit::RecordMove,
         )

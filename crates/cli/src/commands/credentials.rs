@@ -25,9 +25,10 @@ pub enum Command {
         #[command(flatten)]
         server: ServerOptions,
     },
-    /// Issue a client's credential, optionally limited to some volumes, to attaching or to reading
+    /// Issue a client's credential, optionally limited to a tenant, to some volumes, to attaching or to reading
     #[command(after_help = "Examples:
   snapdisk credentials issue host-7 --authority ./pki/authority --attach-only --volume 'team-a-*'
+  snapdisk credentials issue acme --authority ./pki/authority --tenant acme --template 'base-*'
   snapdisk credentials issue backup --authority ./pki/authority --read-only")]
     Issue {
         #[command(flatten)]
@@ -35,6 +36,17 @@ pub enum Command {
         /// A volume name, or a prefix followed by '*'; repeatable [default: all volumes]
         #[arg(long = "volume", value_name = "PATTERN", value_delimiter = ',')]
         volumes: Vec<String>,
+        /// Cover only this tenant's volumes
+        #[arg(long, value_name = "NAME")]
+        tenant: Option<String>,
+        /// Also permit reading and forking the volumes without a tenant that match; repeatable
+        #[arg(
+            long = "template",
+            value_name = "PATTERN",
+            value_delimiter = ',',
+            requires = "tenant"
+        )]
+        templates: Vec<String>,
         /// Permit only reading
         #[arg(long)]
         read_only: bool,
@@ -96,13 +108,24 @@ pub fn run(command: Command, options: &ClientOptions) -> Result<()> {
         Command::Create { directory, server } => {
             return create_cluster(&directory, &server, options);
         }
-        Command::Issue { target, volumes, read_only, attach_only, valid_for } => {
+        Command::Issue {
+            target,
+            volumes,
+            tenant,
+            templates,
+            read_only,
+            attach_only,
+            valid_for,
+        } => {
             let access = match (read_only, attach_only) {
                 (true, _) => Access::Read,
                 (_, true) => Access::Attach,
                 _ => Access::Write,
             };
-            let grant = Grant::new(&target.name, access, volumes)?;
+            let mut grant = Grant::new(&target.name, access, volumes)?;
+            if let Some(tenant) = tenant {
+                grant = grant.limit_to_tenant(&tenant, templates)?;
+            }
             let output = target.get_output_directory()?;
             Authority::load(&target.authority)?
                 .issue_client_credentials(&output, &grant, valid_for)?;

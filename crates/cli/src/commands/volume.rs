@@ -2,6 +2,7 @@
 
 mod image;
 mod set;
+mod tenancy;
 
 use std::io::{self, Write};
 
@@ -11,10 +12,11 @@ use snapdisk_api::client::Client;
 use snapdisk_api::{
     CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest, DurabilityClass, ErrorCode,
     ForkVolumeRequest, MoveVolumeRequest, ResetExportRequest, ResizeVolumeRequest,
-    RestoreVolumeRequest, TokenCondition, VolumeInfo, VolumeSummary,
+    RestoreVolumeRequest, TokenCondition, VolumeFilter, VolumeInfo, VolumeSummary, format_labels,
 };
 use snapdisk_format::manifest::SectorSize;
 
+use self::tenancy::{FilterOptions, TenancyOptions};
 use super::snapshot::format_schedule;
 use crate::arguments::{SnapshotName, VolumeOrSnapshot, parse_sector_size, parse_size};
 use crate::client::ClientOptions;
@@ -35,9 +37,15 @@ pub enum Command {
         /// Where a flush saves: store (the object store) or replicated (three servers' disks) [default: the cluster's setting, at first store]
         #[arg(long, value_name = "CLASS")]
         durability: Option<DurabilityClass>,
+        #[command(flatten)]
+        tenancy: TenancyOptions,
     },
-    /// List all volumes
-    List,
+    /// List all volumes, or those of a tenant, label or prefix
+    #[command(after_help = "Example:\n  snapdisk volume list --tenant acme --label project=web")]
+    List(FilterOptions),
+    /// List the stored bytes and the cumulative I/O of volumes
+    #[command(after_help = "Example:\n  snapdisk volume usage --tenant acme --json")]
+    Usage(FilterOptions),
     /// Show a volume's URI, owner, attachment and space
     #[command(
         after_help = "Example:\n  qemu-img info \"$(snapdisk volume show work --json | jq -r .uri)\""
@@ -79,6 +87,8 @@ pub enum Command {
         /// store or replicated [default: the source's class]
         #[arg(long, value_name = "CLASS")]
         durability: Option<DurabilityClass>,
+        #[command(flatten)]
+        tenancy: TenancyOptions,
     },
     /// Return an unused volume to a snapshot, after taking a snapshot of its current content
     #[command(after_help = "Example:\n  snapdisk volume restore work@clean")]
@@ -133,16 +143,25 @@ pub struct DetachArguments {
 pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
     let client = options.create_client()?;
     match command {
-        Command::Create { name, size, sector_size, durability } => {
+        Command::Create { name, size, sector_size, durability, tenancy } => {
+            let (tenant, labels) = tenancy.parse_values()?;
             let sector_size_bytes = sector_size.map(SectorSize::get_bytes);
-            let request =
-                CreateVolumeRequest { name, size_bytes: size, sector_size_bytes, durability };
+            let request = CreateVolumeRequest {
+                name,
+                size_bytes: size,
+                sector_size_bytes,
+                durability,
+                tenant,
+                labels,
+            };
             options.print(&client.create_volume(&request).await?, format_volume)
         }
-        Command::List if options.json => {
-            options.print(&client.list_volumes().await?, |_| String::new())
-        }
-        Command::List => print_volume_table(&client).await,
+        Command::List(filter) if options.json => options
+            .print(&client.list_selected_volumes(&filter.parse_filter()?).await?, |_| {
+                String::new()
+            }),
+        Command::List(filter) => print_volume_table(&client, &filter.parse_filter()?).await,
+        Command::Usage(filter) => tenancy::run_usage(filter, options).await,
         Command::Show { name } => options.print(&client.get_volume(&name).await?, format_volume),
         Command::Resize { name, size } => {
             let request = ResizeVolumeRequest { size_bytes: size };
@@ -169,8 +188,15 @@ pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
             })?;
             options.print(&json!({ "deleted": name }), |_| format!("Deleted volume {name}."))
         }
-        Command::Fork { source, expected_token, new, durability } => {
-            let request = ForkVolumeRequest { name: new, snapshot: source.snapshot, durability };
+        Command::Fork { source, expected_token, new, durability, tenancy } => {
+            let (tenant, labels) = tenancy.parse_values()?;
+            let request = ForkVolumeRequest {
+                name: new,
+                snapshot: source.snapshot,
+                durability,
+                tenant,
+                labels,
+            };
             let condition = TokenCondition { expected_token };
             let fork = client.fork_volume_if(&source.volume, &request, &condition).await?;
             options.print(&fork, format_volume)
@@ -228,8 +254,9 @@ pub async fn run_detach(arguments: DetachArguments, options: &ClientOptions) -> 
 }
 
 /// Prints each page as it arrives.
-async fn print_volume_table(client: &Client) -> Result<()> {
-    let header = ["VOLUME", "SIZE", "OWNER", "ATTACHED", "SNAPSHOTS", "CREATED", "DURABILITY"];
+async fn print_volume_table(client: &Client, filter: &VolumeFilter) -> Result<()> {
+    let header =
+        ["VOLUME", "SIZE", "OWNER", "ATTACHED", "SNAPSHOTS", "CREATED", "DURABILITY", "TENANT"];
     let mut is_header_printed = false;
     let print_page = |volumes: Vec<VolumeSummary>| {
         for volume in &volumes {
@@ -243,12 +270,12 @@ async fn print_volume_table(client: &Client) -> Result<()> {
             true => table.split_once('\n').map_or(Ok(()), |(_, rows)| print_line(rows)),
         }
     };
-    client.visit_volumes(print_page).await
+    client.visit_volumes(filter, print_page).await
 }
 
-fn format_summary(volume: &VolumeSummary) -> [String; 7] {
+fn format_summary(volume: &VolumeSummary) -> [String; 8] {
     if volume.problem.is_some() {
-        return [&volume.name, "unreadable", "-", "-", "-", "-", "-"].map(str::to_owned);
+        return [&volume.name, "unreadable", "-", "-", "-", "-", "-", "-"].map(str::to_owned);
     }
     [
         volume.name.clone(),
@@ -258,6 +285,7 @@ fn format_summary(volume: &VolumeSummary) -> [String; 7] {
         volume.snapshot_count.to_string(),
         format_time(volume.created_at_unix_seconds),
         volume.durability.to_string(),
+        volume.tenant.as_deref().unwrap_or("-").to_owned(),
     ]
 }
 
@@ -274,6 +302,8 @@ fn format_volume(volume: &VolumeInfo) -> String {
         ("Snapshots", volume.snapshot_count.to_string()),
         ("Schedule", format_schedule(volume.schedule)),
     ];
+    fields.extend(volume.tenant.clone().map(|tenant| ("Tenant", tenant)));
+    fields.extend((!volume.labels.is_empty()).then(|| ("Labels", format_labels(&volume.labels))));
     fields.extend(volume.max_iops.map(|count| ("Max IOPS", count.to_string())));
     fields.extend(volume.max_bandwidth.map(|bytes| ("Max bandwidth", format_size(bytes) + "/s")));
     if let Some(attachment) = &volume.attachment {

@@ -2,6 +2,7 @@
 
 mod hosts;
 mod lifetime;
+mod tenants;
 
 use std::fs;
 use std::process::Command;

@@ -124,7 +124,7 @@ impl Family<'_> {
         let request = ForkVolumeRequest {
             name,
             snapshot: snapshot.as_ref().map(|it| it.name.clone()),
-            durability: None,
+            ..Default::default()
         };
         let (key, size_bytes) = match snapshot {
             Some(snapshot) => {

@@ -106,8 +106,8 @@ impl<'a> Family<'a> {
         let request = CreateVolumeRequest {
             name,
             size_bytes: pick_item(&VOLUME_SIZES),
-            sector_size_bytes: None,
             durability: load.durability.draw_class(),
+            ..Default::default()
         };
         load.call_api("create", async |api| api.create_volume(&request).await).await?;
         let (volumes, snapshots) = Default::default();

@@ -6,7 +6,7 @@ use super::{Manifest, Snapshot, VolumeState};
 pub enum InvariantViolation {
     #[error("{0} decreases")]
     Decrease(&'static str),
-    #[error("id or name changes")]
+    #[error("id, name or tenant changes")]
     IdentityChange,
     #[error("state changes from {0:?} to {1:?}")]
     StateChange(VolumeState, VolumeState),
@@ -32,6 +32,7 @@ impl Manifest {
                 || previous.ends_attachment(self));
         let invariants = [
             ((self.id, &self.name) == (previous.id, &previous.name), IdentityChange),
+            (self.tenant == previous.tenant, IdentityChange),
             (self.version > previous.version, Decrease("version")),
             (self.epoch >= previous.epoch, Decrease("epoch")),
             (self.watermark >= previous.watermark, Decrease("watermark")),
@@ -127,6 +128,7 @@ mod tests {
     #[test]
     fn each_violation_is_refused() {
         assert_eq!(check_change(|it| it.name.clear()), Err(IdentityChange));
+        assert_eq!(check_change(|it| it.tenant = Some("a".into())), Err(IdentityChange));
         assert_eq!(check_change(|it| it.version = 0), Err(Decrease("version")));
         assert_eq!(check_change(|it| it.start_epoch(create_owner("b"))), Err(Decrease("epoch")));
         assert_eq!(check_change(|it| it.watermark.sequence = 0), Err(Decrease("watermark")));

@@ -97,6 +97,9 @@ impl Manifest {
         let &Self {
             id,
             ref name,
+            ref tenant,
+            labels: _,
+            io_totals: _,
             version,
             commit_id: _,
             state,
@@ -141,6 +144,7 @@ impl Manifest {
         } = self;
         let snapshots = self.iterate_visible_snapshots().cloned().collect();
         Self {
+            tenant: tenant.clone(),
             version,
             settings,
             snapshots,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use snapdisk_api::{Access, ApiError, ErrorCode, Grant, PageRequest};
+use snapdisk_api::{Access, ApiError, ErrorCode, Grant, PageRequest, VolumeFilter};
 use snapdisk_blockmap::reader::SnapshotReader;
 use snapdisk_catalog::{BareName, find_content_source, find_snapshot};
 use snapdisk_cluster::{ConnectionId, Node, Phase};
@@ -27,6 +27,7 @@ use super::registration::{ClientRegistry, RegisteredClient};
 use super::socket_monitor::SocketMonitor;
 use crate::admission::{CallAdmission, CallSubject};
 use crate::export_uri::format_export_uri;
+use crate::grant_scope::GrantScope;
 use crate::listing::VolumeLister;
 
 /// LIST stops after this many names, because each costs a store request.
@@ -48,6 +49,10 @@ struct OpenContent {
     info: ExportInfo,
     role: Role,
     backend: Backend,
+}
+
+fn may_write(grant: &Grant, manifest: &Manifest) -> bool {
+    grant.permits_volume(Access::Attach, &manifest.name, manifest.tenant.as_deref())
 }
 
 /// Serves plain NBD clients.
@@ -79,9 +84,11 @@ impl ClientService {
         let list = async {
             let mut names = Vec::new();
             let mut request = PageRequest::default();
+            let filter = grant.restrict_filter(VolumeFilter::default())?;
             loop {
-                let is_permitted = |name: &str| grant.permits(Access::Read, name);
-                let page = self.lister.list_selected_volumes(&request, is_permitted).await?;
+                let is_permitted = |name: &str| grant.permits_listing(name);
+                let page =
+                    self.lister.list_selected_volumes(&request, &filter, is_permitted).await?;
                 names.extend(page.items.into_iter().map(|volume| volume.name));
                 request.cursor = page.next_cursor;
                 if request.cursor.is_none() || names.len() >= MAX_LISTED_COUNT {
@@ -102,21 +109,21 @@ impl ClientService {
         grant: &Grant,
         export_name: &str,
     ) -> Result<(), ConnectionError> {
+        let scope = GrantScope::new(grant, Access::Read);
         let describe = async {
             let name = ExportName::parse(export_name)?;
-            let _memory = self.admit_option(grant, name.volume).await?;
+            let _memory = self.admit_option(&scope.grant, name.volume).await?;
             let manifest =
                 find_content_source(&self.node.store, name.volume, name.snapshot).await?;
             name.check_token(&manifest)?;
             if let Some(snapshot) = name.snapshot {
                 return Ok(ExportInfo::new(find_snapshot(&manifest, snapshot)?.size_bytes, true));
             }
-            let is_read_only =
-                manifest.attachment.is_some() || !grant.permits(Access::Attach, name.volume);
+            let is_read_only = manifest.attachment.is_some() || !may_write(grant, &manifest);
             let info = ExportInfo::new(manifest.size_bytes, is_read_only);
             Ok(info.with_multi_conn(!manifest.settings.is_single_writer))
         };
-        if let Some(info) = self.reject_on_error(handshake, describe).await? {
+        if let Some(info) = self.reject_on_error(handshake, scope.run_request(describe)).await? {
             handshake.send_export_info(&info).await?;
         }
         Ok(())
@@ -131,7 +138,9 @@ impl ClientService {
         monitor: &SocketMonitor,
     ) -> Result<Option<OpenExport>, ConnectionError> {
         let origin = Origin::new(monitor.clone());
-        self.reject_on_error(handshake, self.open_named_export(grant, export_name, origin)).await
+        let scope = GrantScope::new(grant, Access::Read);
+        let open = scope.run_request(self.open_named_export(&scope.grant, export_name, origin));
+        self.reject_on_error(handshake, open).await
     }
 
     pub async fn serve_client(
@@ -260,7 +269,7 @@ impl ClientService {
     async fn open_content(
         &self,
         grant: &Grant,
-        ExportName { volume, snapshot, token }: ExportName<'_>,
+        ExportName { snapshot, token, .. }: ExportName<'_>,
         manifest: &Versioned<Manifest>,
         origin: &Origin,
     ) -> Result<OpenContent, ApiError> {
@@ -288,7 +297,7 @@ impl ClientService {
             token.map(|_| self.node.get_latest_engine().expect_write_back_session(manifest.id));
         let (backend, view) =
             Backend::open_volume(&self.context, binding, origin, Some(manifest.clone())).await?;
-        let is_read_only = view.is_attached || !grant.permits(Access::Attach, volume);
+        let is_read_only = view.is_attached || !may_write(grant, manifest);
         let role = Role::VolumeClient {
             binding: Binding { token: Some(view.token), is_new: false, ..binding },
             is_write_through: token.is_none(),

@@ -19,6 +19,7 @@ use snapdisk_block::{
     BlockError, MAX_DATA_RANGES_QUERY_BYTES, Operation, Output, Query, QueryKind, WriteKind,
 };
 use snapdisk_blockmap::reader::SnapshotReader;
+use snapdisk_format::manifest::IoTotals;
 use snapdisk_format::{VolumeId, WriteSequence};
 use snapdisk_runtime::{FairBudget, FairPermit, Runtime, TenantId};
 use snapdisk_volume::BufferPermit;
@@ -277,6 +278,11 @@ impl Export {
                 metrics.read_seconds.observe((runtime.now() - start).as_secs_f64());
                 metrics.read_count.inc();
                 metrics.read_bytes.inc_by(length.into());
+                self.record_io(IoTotals {
+                    read_count: 1,
+                    read_bytes: length.into(),
+                    ..IoTotals::default()
+                });
                 Ok(Output::Data(data))
             }
             QueryKind::DataRanges => Box::pin(self.find_data_ranges(query)).await,
@@ -307,6 +313,15 @@ impl Export {
     pub fn count_write(&self, payload_length: u64) {
         self.resources.metrics.write_count.inc();
         self.resources.metrics.written_bytes.inc_by(payload_length);
+        self.record_io(IoTotals {
+            write_count: 1,
+            written_bytes: payload_length,
+            ..IoTotals::default()
+        });
+    }
+
+    fn record_io(&self, counts: IoTotals) {
+        self.get_session().iter().for_each(|session| session.get_volume().record_io(counts));
     }
 
     /// Makes all applied writes durable.
@@ -399,6 +414,7 @@ impl Export {
         let start = runtime.now();
         self.resources.query_gate.record_flush(start);
         flush.await?;
+        self.record_io(IoTotals { flush_count: 1, ..IoTotals::default() });
         metrics.commit_seconds.observe((runtime.now() - start).as_secs_f64());
         Ok(())
     }

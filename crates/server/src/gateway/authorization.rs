@@ -7,6 +7,7 @@ use snapdisk_protocol::gateway::{AttachRequest, Call, Export};
 use snapdisk_records::read_manifest;
 
 use crate::admission::CallSubject;
+use crate::grant_scope::GrantScope;
 
 pub(super) fn get_call_subject(call: &Call) -> (Access, CallSubject) {
     match call {
@@ -38,6 +39,12 @@ pub(super) async fn authorize_call(
     call: &Call,
 ) -> Result<(), ApiError> {
     match get_call_subject(call) {
+        // These calls check the tenant when they resolve a name.
+        (access, CallSubject::VolumeName(name))
+            if matches!(call, Call::Resolve { .. } | Call::AttachFork(_)) =>
+        {
+            GrantScope::new(grant, access).grant.authorize_volume(access, &name)
+        }
         (access, CallSubject::VolumeId(id)) => authorize_volume_id(node, grant, access, id).await,
         (access, CallSubject::VolumeName(name)) => grant.authorize_volume(access, &name),
         (access, CallSubject::AllVolumes) => grant.authorize_cluster(access),
@@ -64,15 +71,16 @@ pub(super) async fn authorize_volume_id(
     if grant.authorize_cluster(access).is_ok() {
         return Ok(());
     }
-    // A name never changes, so any version of the manifest will do.
-    let name = match node.get_latest_engine().get_volume(id) {
-        Some(volume) => volume.get_manifest().name.clone(),
-        None => read_manifest(&node.store, id).await?.name.clone(),
+    // A name and a tenant never change, so any version of the manifest will do.
+    let manifest = match node.get_latest_engine().get_volume(id) {
+        Some(volume) => volume.get_manifest(),
+        None => read_manifest(&node.store, id).await?.into(),
     };
+    let (name, tenant) = (&manifest.name, manifest.tenant.as_deref());
     // The error must not reveal the name of a volume that the credential cannot see.
-    if !grant.permits(Access::Read, &name) {
+    if !grant.permits_volume(Access::Read, name, tenant) {
         let message = format!("credential {:?} has no access to volume {id}", grant.name);
         return Err(ApiError::new(ErrorCode::PermissionDenied, message));
     }
-    grant.authorize_volume(access, &name)
+    grant.authorize_resolved_volume(access, name, tenant)
 }

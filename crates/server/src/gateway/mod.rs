@@ -34,6 +34,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::admission::CallAdmission;
 use crate::connection::{ConnectionContext, ConnectionError, SocketMonitor};
 use crate::export::{Export, ExportSource};
+use crate::grant_scope::GrantScope;
 use crate::operations::VolumeOperations;
 pub(crate) use attach::AttachVolume;
 use authorization::{authorize_call, authorize_volume_id, get_call_subject, is_relocation_allowed};
@@ -140,7 +141,9 @@ impl GatewayService {
         }
         let response = match call {
             Call::Resolve { target } => {
-                encode_message(&self.resolve_target(&target).await.map_err(convert_api_error))
+                let resolve =
+                    GrantScope::new(grant, Access::Read).run_request(self.resolve_target(&target));
+                encode_message(&resolve.await.map_err(convert_api_error))
             }
             Call::Attach(request) => {
                 encode_message(&self.attach_volume(grant, peer, request).await)
@@ -366,8 +369,12 @@ impl GatewayService {
     ) -> Result<Forked, Refusal> {
         let AttachForkRequest { name, source, attachment, holder, .. } = request.clone();
         let (source_name, _) = split_snapshot_name(&source);
-        grant.authorize_volume(Access::Read, source_name).map_err(convert_api_error)?;
-        let mut forked = self.volumes.attach_fork(request).await.map_err(convert_api_error)?;
+        GrantScope::new(grant, Access::Read)
+            .grant
+            .authorize_volume(Access::Read, source_name)
+            .map_err(convert_api_error)?;
+        let mut forked =
+            self.volumes.attach_fork(grant, request).await.map_err(convert_api_error)?;
         if forked.attached.is_some() {
             let (volume, credential) = (forked.resolved.volume, &grant.name);
             tracing::info!(%volume, name, source, %attachment, holder, credential, peer, "attached a new fork");

@@ -11,7 +11,7 @@ use axum::{Extension, Json};
 use snapdisk_api::{
     Access, ApiError, CheckReport, CheckRequest, ClusterSettings, ClusterStatus, DrainReport,
     ErrorCode, GcReport, GcRequest, Grant, JobEvent, LostServerReport, OUTAGE_TIMEOUT_HEADER,
-    RequestId, ScheduleReport, UpdateSettingsRequest, UsageReport,
+    RequestId, ScheduleReport, ServerStatus, UpdateSettingsRequest, UsageReport,
 };
 use snapdisk_security::ServerCredentials;
 use utoipa_axum::router::OpenApiRouter;
@@ -46,10 +46,22 @@ async fn sample_addresses(State(server): State<Server>) -> Json<Vec<String>> {
 
 /// List the cluster's servers
 ///
-/// Any valid credential may call it, because gateways find the servers with it.
+/// Any valid credential may call it, because gateways find the servers with it. For a tenant's
+/// credential, all counts are zero.
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, body = ClusterStatus)))]
-async fn get_status(State(server): State<Server>) -> HttpResult<Json<ClusterStatus>> {
-    Ok(Json(server.get_status().await?))
+async fn get_status(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+) -> HttpResult<Json<ClusterStatus>> {
+    let mut status = server.get_status().await?;
+    if grant.get_tenant().is_some() {
+        status.waiting_logs.clear();
+        for server in &mut status.servers {
+            let ServerStatus { name, nbd_address, state, .. } = std::mem::take(server);
+            *server = ServerStatus { name, nbd_address, state, ..ServerStatus::default() };
+        }
+    }
+    Ok(Json(status))
 }
 
 /// Measure the request rates of the volumes for one second

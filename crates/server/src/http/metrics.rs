@@ -44,7 +44,7 @@ pub fn create_registry(server: Server, store: Arc<CountingStore>) -> Arc<Registr
     Arc::new(registry)
 }
 
-/// Any valid credential may call it: no metric names a volume.
+/// Any valid credential but a tenant's may call it: no metric names a volume.
 pub async fn get_metrics(State(registry): State<Arc<Registry>>) -> impl IntoResponse {
     let mut body = String::new();
     text::encode(&mut body, &registry).expect("writing to a string cannot fail");

@@ -14,6 +14,8 @@ mod outage;
 mod parameters;
 mod snapshots;
 mod temporary;
+mod tenant_scope;
+mod tenants;
 mod volumes;
 
 pub use self::error::{HttpError, HttpResult, convert_rejection};
@@ -65,6 +67,7 @@ pub async fn serve_api(
         .layer(middleware::from_fn_with_state(paths, parameters::refuse_unknown_input))
         .route("/openapi.json", get(async || Json(create_openapi_document())))
         .route("/metrics", get(metrics::get_metrics).with_state(registry))
+        .layer(middleware::from_fn(tenant_scope::enforce_tenant_scope))
         .layer(middleware::from_fn_with_state(server.clone(), guard::register_keyless_request))
         .layer(Extension(credentials.clone()))
         .layer(Extension(clock))
@@ -85,6 +88,7 @@ fn create_routes() -> OpenApiRouter<Server> {
     OpenApiRouter::with_openapi(DocumentHeader::openapi())
         .merge(volumes::create_routes())
         .merge(snapshots::create_routes())
+        .merge(tenants::create_routes())
         .merge(cluster::create_routes())
 }
 

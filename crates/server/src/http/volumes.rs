@@ -7,9 +7,9 @@ use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::{Extension, Json};
 use snapdisk_api::{
     Access, ApiError, CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest, ErrorCode,
-    ForkVolumeRequest, Grant, MoveVolumeRequest, MoveVolumeResponse, Page, PageRequest, RequestId,
-    ResetExportRequest, ResizeVolumeRequest, RestoreVolumeRequest, RestoreVolumeResponse,
-    UpdateVolumeRequest, VOLUME_ID_HEADER, VolumeInfo, VolumeSummary, WITHOUT_SPACE_HEADER,
+    ForkVolumeRequest, Grant, MoveVolumeRequest, MoveVolumeResponse, RequestId, ResetExportRequest,
+    ResizeVolumeRequest, RestoreVolumeRequest, RestoreVolumeResponse, UpdateVolumeRequest,
+    VOLUME_ID_HEADER, VolumeInfo, WITHOUT_SPACE_HEADER,
 };
 use snapdisk_format::VolumeId;
 use snapdisk_security::ServerCredentials;
@@ -23,7 +23,7 @@ use crate::Server;
 
 pub fn create_routes() -> OpenApiRouter<Server> {
     OpenApiRouter::new()
-        .routes(routes!(create_volume, list_volumes))
+        .routes(routes!(create_volume))
         .routes(routes!(get_volume, delete_volume))
         .routes(routes!(resize_volume))
         .routes(routes!(update_volume))
@@ -42,31 +42,12 @@ async fn create_volume(
     Extension(grant): Extension<Grant>,
     Extension(request_id): Extension<RequestId>,
     IsTemporary(is_temporary): IsTemporary,
-    Json(request): Json<CreateVolumeRequest>,
+    Json(mut request): Json<CreateVolumeRequest>,
 ) -> HttpResult<(StatusCode, Json<VolumeInfo>)> {
     grant.authorize_volume(Access::Write, &request.name)?;
+    request.tenant = grant.select_tenant(request.tenant)?;
     let volume = server.volumes.create_volume_with(request_id, request, is_temporary).await?;
     Ok((StatusCode::CREATED, Json(volume)))
-}
-
-/// List the volumes that the credential may read
-#[utoipa::path(get, path = "/v1/volumes", params(PageRequest), responses((status = 200, body = Page<VolumeSummary>)))]
-async fn list_volumes(
-    State(server): State<Server>,
-    Extension(grant): Extension<Grant>,
-    Extension(credentials): Extension<Option<Arc<ServerCredentials>>>,
-    Query(mut request): Query<PageRequest>,
-) -> HttpResult<Json<Page<VolumeSummary>>> {
-    let cipher = credentials.as_ref().map(|credentials| &credentials.cursor_cipher);
-    if let (Some(cipher), Some(cursor)) = (cipher, &request.cursor) {
-        request.cursor = Some(cipher.decrypt_cursor(cursor)?);
-    }
-    let is_permitted = |name: &str| grant.permits(Access::Read, name);
-    let mut page = server.lister.list_selected_volumes(&request, is_permitted).await?;
-    if let Some(cipher) = cipher {
-        page.next_cursor = page.next_cursor.map(|cursor| cipher.encrypt_cursor(cursor));
-    }
-    Ok(Json(page))
 }
 
 /// Show a volume
@@ -92,7 +73,7 @@ async fn get_volume(
     };
     // The identifier is what proves that an attachment is a gateway's own.
     if let Some((attachment, credentials)) = volume.attachment.as_mut().zip(credentials)
-        && !grant.permits(Access::Write, &name)
+        && !grant.permits_volume(Access::Write, &name, volume.tenant.as_deref())
     {
         attachment.id = credentials.compute_keyed_digest(&attachment.id);
     }
@@ -153,6 +134,11 @@ async fn update_volume(
     Json(request): Json<UpdateVolumeRequest>,
 ) -> HttpResult<Json<VolumeInfo>> {
     grant.authorize_volume(Access::Write, &name)?;
+    // The limits protect the other tenants.
+    if grant.get_tenant().is_some() && request.max_iops.or(request.max_bandwidth).is_some() {
+        let message = "a tenant's credential cannot change max_iops or max_bandwidth";
+        return Err(ApiError::new(ErrorCode::PermissionDenied, message).into());
+    }
     Ok(Json(server.volumes.update_volume(request_id, &name, request).await?))
 }
 
@@ -163,10 +149,11 @@ async fn fork_volume(
     Extension(grant): Extension<Grant>,
     Attempt(context): Attempt,
     Path(name): Path<String>,
-    Json(request): Json<ForkVolumeRequest>,
+    Json(mut request): Json<ForkVolumeRequest>,
 ) -> HttpResult<(StatusCode, Json<VolumeInfo>)> {
     grant.authorize_volume(Access::Read, &name)?;
     grant.authorize_volume(Access::Write, &request.name)?;
+    request.tenant = grant.select_tenant(request.tenant)?;
     Ok((StatusCode::CREATED, Json(server.volumes.fork_volume(context, &name, request).await?)))
 }
 

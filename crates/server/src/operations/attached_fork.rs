@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
-use snapdisk_api::{ApiError, CatalogError, ErrorCode, RequestId, split_snapshot_name};
+use snapdisk_api::{
+    Access, ApiError, CatalogError, ErrorCode, Grant, RequestId, split_snapshot_name,
+};
 use snapdisk_blockmap::map::prefetch_upper_pages;
 use snapdisk_blockmap::reader::VolumeReader;
-use snapdisk_catalog::{FirstOwner, NewVolume, find_volume};
+use snapdisk_catalog::{FirstOwner, NewVolume, find_volume, is_foreign_volume};
 use snapdisk_cluster::ServerRequest;
 use snapdisk_cluster::durability::decode_durability;
 use snapdisk_format::manifest::{CommandDigest, Manifest};
@@ -18,10 +20,11 @@ use snapdisk_records::Versioned;
 use snapdisk_volume::add_first_attachment;
 
 use super::VolumeOperations;
+use crate::grant_scope::GrantScope;
 
 /// Runs on the server that is to own the fork. The result lists no servers.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct CreateAttachedFork(AttachForkRequest);
+pub(crate) struct CreateAttachedFork(AttachForkRequest, Grant);
 
 impl ServerRequest for CreateAttachedFork {
     const NAME: &str = "CreateAttachedFork";
@@ -29,7 +32,8 @@ impl ServerRequest for CreateAttachedFork {
     type Response = Forked;
 
     async fn execute(self, operations: &Arc<VolumeOperations>) -> Result<Forked, ApiError> {
-        let manifest = Box::pin(operations.create_or_find_fork(&self.0)).await?;
+        let create = Box::pin(operations.create_or_find_fork(&self.0, self.1.get_tenant()));
+        let manifest = GrantScope::new(&self.1, Access::Read).run_request(create).await?;
         let is_attached = manifest.find_attachment(self.0.attachment).is_some();
         let sector_size = Some(manifest.sector_size);
         let attached = manifest.owner.clone().filter(|_| is_attached).map(|owner| Attached {
@@ -47,7 +51,11 @@ impl ServerRequest for CreateAttachedFork {
 
 impl VolumeOperations {
     /// Has a lightly loaded server create the fork.
-    pub(crate) async fn attach_fork(&self, request: AttachForkRequest) -> Result<Forked, ApiError> {
+    pub(crate) async fn attach_fork(
+        &self,
+        grant: &Grant,
+        request: AttachForkRequest,
+    ) -> Result<Forked, ApiError> {
         Feature::AttachedForks
             .require_version(self.node.store.get_format_version(), "attach --fork-of")
             .map_err(|error| ApiError::new(ErrorCode::FailedPrecondition, error.to_string()))?;
@@ -56,10 +64,14 @@ impl VolumeOperations {
             Some(owner) => owner,
             None => self.node.get_engine().await.get_incarnation().clone(),
         };
-        self.failure_detector.call_peer(&owner, CreateAttachedFork(request)).await
+        self.failure_detector.call_peer(&owner, CreateAttachedFork(request, grant.clone())).await
     }
 
-    async fn create_or_find_fork(&self, request: &AttachForkRequest) -> Result<Manifest, ApiError> {
+    async fn create_or_find_fork(
+        &self,
+        request: &AttachForkRequest,
+        tenant: Option<&str>,
+    ) -> Result<Manifest, ApiError> {
         let AttachForkRequest { name, source, .. } = request;
         let (source_name, snapshot_name @ Some(_)) = split_snapshot_name(source) else {
             let message = format!("the source of the fork is {source:?}; expected NAME@SNAPSHOT");
@@ -68,7 +80,8 @@ impl VolumeOperations {
         let (request_id, router) = (RequestId(request.request_id), &self.edit_router);
         let guard = self.create_loss_guard(&request_id.into())?;
         let owner = LocalOwner { operations: self, request };
-        let volume = NewVolume { first_owner: Some(&owner), ..NewVolume::from(name.as_str()) };
+        let volume =
+            NewVolume { first_owner: Some(&owner), tenant, ..NewVolume::from(name.as_str()) };
         let attempt = || {
             self.creator.fork_volume(router, request_id, &guard, source_name, snapshot_name, volume)
         };
@@ -77,7 +90,9 @@ impl VolumeOperations {
             result => return Ok(result?),
         }
         let existing = find_volume(&self.node.store, name).await?.value;
-        if existing.creating_command != Some(owner.get_command_digest()) {
+        if is_foreign_volume(&existing)
+            || existing.creating_command != Some(owner.get_command_digest())
+        {
             let message = format!(
                 "volume {name} already exists, and was not created by this command; choose another \
                  name, or attach it without --fork-of"

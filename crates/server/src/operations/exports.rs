@@ -1,7 +1,7 @@
 //! The export names of volumes and snapshots.
 
 use snapdisk_api::{ApiError, RequestId, ResetExportRequest};
-use snapdisk_catalog::BareName;
+use snapdisk_catalog::{BareName, find_volume, is_access_scoped};
 
 use super::VolumeOperations;
 
@@ -14,6 +14,9 @@ impl VolumeOperations {
         request: ResetExportRequest,
     ) -> Result<(), ApiError> {
         let name = BareName::new(volume, request.snapshot.as_deref())?;
+        if is_access_scoped() {
+            find_volume(&self.node.store, volume).await?;
+        }
         let is_repeatable = !self.creator.is_request_keyless(request_id);
         let (runtime, store) = (&self.node.runtime, &self.node.store);
         let copy_id = self.bucket_copy.find_unreset_copy().await?;

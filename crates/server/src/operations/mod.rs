@@ -4,6 +4,7 @@ mod attached_fork;
 mod deletion;
 mod exports;
 mod holds;
+mod labels;
 mod loss_guard;
 mod recovery;
 mod settings;
@@ -47,7 +48,8 @@ impl VolumeOperations {
     ) -> Self {
         let node = cluster.node.clone();
         Self {
-            creator: Creator::new(node.runtime.clone(), node.store.clone(), config),
+            creator: Creator::new(node.runtime.clone(), node.store.clone(), config)
+                .with_quota_router(Arc::new(edit_router.clone())),
             node,
             volume_router: cluster.router.clone(),
             placer: cluster.placer.clone(),

@@ -41,7 +41,11 @@ impl VolumeOperations {
             max_iops,
             max_bandwidth,
             single_writer,
+            labels,
         } = request;
+        if !labels.is_empty() {
+            Box::pin(self.check_label_changes(request_id, name, &labels)).await?;
+        }
         let sector_size = decode_sector_size(sector_size_bytes)?;
         if sector_size.is_some() {
             self.require_feature(
@@ -65,11 +69,19 @@ impl VolumeOperations {
             max_bandwidth,
             is_single_writer: single_writer,
         };
-        self.edit_and_describe(request_id, name, UserEdit::Configure(settings)).await
+        if labels.is_empty() {
+            return self.edit_and_describe(request_id, name, UserEdit::Configure(settings)).await;
+        }
+        if settings != VolumeSettings::default() {
+            // A manifest records a request once, so the first of the two commits has its own identifier.
+            let first_id = RequestId(request_id.0 ^ 1);
+            self.edit_and_describe(first_id, name, UserEdit::Configure(settings)).await?;
+        }
+        Box::pin(self.set_labels(request_id, name, labels)).await
     }
 
     /// Refuses the request until `feature` is active. `description` names it in the error.
-    async fn require_feature(
+    pub(super) async fn require_feature(
         &self,
         request_id: RequestId,
         name: &str,

@@ -31,7 +31,8 @@ impl VolumeOperations {
         request: CreateVolumeRequest,
         is_temporary: bool,
     ) -> Result<VolumeInfo, ApiError> {
-        let CreateVolumeRequest { name, size_bytes, sector_size_bytes, durability } = &request;
+        let CreateVolumeRequest { name, size_bytes, sector_size_bytes, durability, tenant, labels } =
+            &request;
         // An import fills a temporary volume with existing content, which the default may not fit.
         let default_sector_size = (!is_temporary)
             .then(|| SectorSizeRecord::new(SectorSize::get_default(*size_bytes), false));
@@ -41,6 +42,8 @@ impl VolumeOperations {
         let mut volume = define_new_volume(name, Some(durability));
         volume.is_temporary = is_temporary;
         volume.settings.sector_size = sector_size;
+        (volume.tenant, volume.labels) = (tenant.as_deref(), labels);
+        self.check_tenancy(request_id, volume).await?;
         let attempt = || self.creator.create_volume(request_id, volume, *size_bytes);
         let manifest =
             self.creator.run_request(&self.edit_router, request_id, name, attempt).await?;
@@ -53,14 +56,16 @@ impl VolumeOperations {
         source: &str,
         request: ForkVolumeRequest,
     ) -> Result<VolumeInfo, ApiError> {
-        let ForkVolumeRequest { name, snapshot, durability } = request;
+        let ForkVolumeRequest { name, snapshot, durability, tenant, labels } = request;
         let context = context.into();
         if snapshot.is_some() && context.expected_token.is_some() {
             let message = "expected_token applies to a fork of a volume, not of a snapshot";
             return Err(ApiError::new(ErrorCode::InvalidArgument, message));
         }
         let (request_id, guard) = (context.id, self.create_loss_guard(&context)?);
-        let volume = define_new_volume(&name, durability);
+        let mut volume = define_new_volume(&name, durability);
+        (volume.tenant, volume.labels) = (tenant.as_deref(), &labels);
+        self.check_tenancy(request_id, volume).await?;
         let attempt = || {
             self.creator.fork_volume(
                 &self.edit_router,
@@ -203,7 +208,11 @@ impl VolumeOperations {
         Ok(self.describe_result(&manifest, request_id).await)
     }
 
-    async fn describe_result(&self, manifest: &Manifest, request_id: RequestId) -> VolumeInfo {
+    pub(super) async fn describe_result(
+        &self,
+        manifest: &Manifest,
+        request_id: RequestId,
+    ) -> VolumeInfo {
         self.describe_volume(manifest, manifest.get_request_result(request_id.0)).await
     }
 
@@ -216,6 +225,8 @@ impl VolumeOperations {
         VolumeInfo {
             name: manifest.name.clone(),
             id: manifest.id.to_string(),
+            tenant: manifest.tenant.clone(),
+            labels: catalog::get_label_values(manifest),
             size_bytes: result.size_bytes,
             sector_size_bytes: result.sector_size.get_size().map(SectorSize::get_bytes),
             created_at_unix_seconds: manifest.created_at_unix_seconds,

@@ -49,7 +49,7 @@ impl Cluster {
     pub async fn fork_volume(&self, source: &str, name: &str) -> VolumeId {
         let source = source.to_owned();
         let request_id = RequestId(self.runtime.random_u64());
-        let request = ForkVolumeRequest { name: name.into(), snapshot: None, durability: None };
+        let request = ForkVolumeRequest { name: name.into(), snapshot: None, ..Default::default() };
         let fork = async move |server: Server| {
             server.volumes.fork_volume(request_id, &source, request).await
         };
@@ -236,8 +236,7 @@ fn volume_with_a_damaged_name_record_keeps_its_name_and_can_be_deleted() {
             let request = CreateVolumeRequest {
                 name: "a".into(),
                 size_bytes: VOLUME_BYTES,
-                sector_size_bytes: None,
-                durability: None,
+                ..Default::default()
             };
             let create =
                 async |server: Server| server.volumes.create_volume(RequestId(1), request).await;
@@ -388,7 +387,8 @@ fn snapshots_outlast_the_loss_of_their_manifest() {
                     server.volumes.list_snapshots("a", PageRequest::default()).await.unwrap();
                 let [snapshot] = page.items.try_into().unwrap();
                 let snapshot = Some(snapshot.name);
-                let request = ForkVolumeRequest { name: "b".into(), snapshot, durability: None };
+                let request =
+                    ForkVolumeRequest { name: "b".into(), snapshot, ..Default::default() };
                 server.volumes.fork_volume(RequestId(4), "a", request).await.unwrap();
             };
             cluster.nodes[0].call(fork_snapshot).await;
@@ -574,12 +574,7 @@ fn duplicates_have_no_effect_after_the_loss_of_their_record() {
             };
             let create = async |server: Server| {
                 let (name, size_bytes) = ("a".into(), VOLUME_BYTES);
-                let request = CreateVolumeRequest {
-                    name,
-                    size_bytes,
-                    sector_size_bytes: None,
-                    durability: None,
-                };
+                let request = CreateVolumeRequest { name, size_bytes, ..Default::default() };
                 server.volumes.create_volume(RequestId(4), request).await
             };
             assert_eq!(delete(1).await, Err(ErrorCode::NotFound));

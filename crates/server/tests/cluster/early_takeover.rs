@@ -228,8 +228,8 @@ fn replicated_log_that_is_created_after_the_takeover_is_reclaimed() {
         let request = CreateVolumeRequest {
             name: "v0".into(),
             size_bytes: 1 << 20,
-            sector_size_bytes: None,
             durability,
+            ..Default::default()
         };
         let create =
             async |server: Server| server.volumes.create_volume(RequestId(1), request).await;

@@ -445,8 +445,8 @@ async fn attach_new_volume(
     let request = CreateVolumeRequest {
         name: name.clone(),
         size_bytes: VOLUME_BYTES,
-        sector_size_bytes: None,
         durability: Some(durability),
+        ..Default::default()
     };
     let id = RequestId(runtime.random_u64());
     let create = async move |server: Server| server.volumes.create_volume(id, request).await;

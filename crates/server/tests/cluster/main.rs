@@ -45,6 +45,7 @@ mod snapshot_failover;
 mod sole_writer;
 mod stopped_clocks;
 mod temporary;
+mod tenants;
 mod unattended;
 mod unchanged_volumes;
 mod upload_pacing;

@@ -43,7 +43,8 @@ fn snapshots_and_forks_through_another_server_contain_unflushed_writes() {
         };
         cluster.nodes[1].call(snapshot).await.unwrap();
         client.write(0, create_block(2)).await.unwrap();
-        let request = ForkVolumeRequest { name: "fork".into(), snapshot: None, durability: None };
+        let request =
+            ForkVolumeRequest { name: "fork".into(), snapshot: None, ..Default::default() };
         let fork = async move |server: Server| {
             server.volumes.fork_volume(RequestId(2), "v0", request).await
         };
@@ -90,7 +91,7 @@ fn deleted_volumes_and_late_duplicates_are_collected_automatically() {
         client.write(0, create_block(1)).await.unwrap();
         let fork_and_delete = cluster.nodes[1].call(async |server: Server| {
             let request =
-                ForkVolumeRequest { name: "fork".into(), snapshot: None, durability: None };
+                ForkVolumeRequest { name: "fork".into(), snapshot: None, ..Default::default() };
             server.volumes.fork_volume(RequestId(1), "v0", request).await.unwrap();
             server.volumes.delete_volume(RequestId(2), "v0", DELETE).await.unwrap();
         });
@@ -265,7 +266,7 @@ fn check_finds_the_lost_index_entry_of_an_unwritten_fork() {
         let store = cluster.store.clone();
         let check = async move |server: Server| {
             let request =
-                ForkVolumeRequest { name: "fork".into(), snapshot: None, durability: None };
+                ForkVolumeRequest { name: "fork".into(), snapshot: None, ..Default::default() };
             let fork = server.volumes.fork_volume(RequestId(1), "parent", request).await.unwrap();
             let key = IndexEntry { name: fork.name, volume: fork.id.parse().unwrap() }.get_key();
             store.delete(std::slice::from_ref(&key)).await.unwrap();

@@ -136,14 +136,13 @@ fn refused_creation_and_fork_stay_refused() {
             let request = CreateVolumeRequest {
                 name: "v0".to_owned(),
                 size_bytes: VOLUME_BYTES,
-                sector_size_bytes: None,
-                durability: None,
+                ..Default::default()
             };
             server.volumes.create_volume(REQUEST_ID, request).await.map(drop)
         };
         let fork = async |server: Server| {
             let request =
-                ForkVolumeRequest { name: "fork".to_owned(), snapshot: None, durability: None };
+                ForkVolumeRequest { name: "fork".to_owned(), snapshot: None, ..Default::default() };
             server.volumes.fork_volume(RequestId(8), "v0", request).await.map(drop)
         };
         assert_eq!(get_error_code(node.call(fork).await), ErrorCode::NotFound);
@@ -225,12 +224,8 @@ fn repeated_requests_describe_their_own_volume_after_the_reuse_of_its_name() {
         let node = &cluster.nodes[0];
         let send_requests = async |server: Server| {
             let (volumes, size_bytes) = (&server.volumes, 2 * VOLUME_BYTES);
-            let request = CreateVolumeRequest {
-                name: "v0".into(),
-                size_bytes,
-                sector_size_bytes: None,
-                durability: None,
-            };
+            let request =
+                CreateVolumeRequest { name: "v0".into(), size_bytes, ..Default::default() };
             let created = volumes.create_volume(RequestId(1), request).await?;
             let request = ResizeVolumeRequest { size_bytes };
             let resized = volumes.resize_volume(RequestId(2), "v0", request).await?;
@@ -527,7 +522,7 @@ fn repeated_requests_return_their_first_size_token_and_limits() {
                             let request = ForkVolumeRequest {
                                 name: "v0".into(),
                                 snapshot: None,
-                                durability: None,
+                                ..Default::default()
                             };
                             volumes.fork_volume(request_id, "source", request).await
                         }

@@ -38,8 +38,8 @@ async fn connect_volume(cluster: &Cluster) -> Client {
     let request = CreateVolumeRequest {
         name: VOLUME.into(),
         size_bytes: VOLUME_BYTES,
-        sector_size_bytes: None,
         durability,
+        ..Default::default()
     };
     let id = RequestId(cluster.runtime.random_u64());
     let create = async move |server: Server| server.volumes.create_volume(id, request).await;

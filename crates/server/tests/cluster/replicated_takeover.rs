@@ -34,7 +34,7 @@ pub async fn connect_replicated_volume(
 ) -> Client {
     let durability = Some(DurabilityClass::Replicated);
     let request =
-        CreateVolumeRequest { name: name.into(), size_bytes, sector_size_bytes: None, durability };
+        CreateVolumeRequest { name: name.into(), size_bytes, durability, ..Default::default() };
     let id = RequestId(cluster.runtime.random_u64());
     let create = async move |server: Server| server.volumes.create_volume(id, request).await;
     cluster.nodes[index].call(create).await.unwrap();

@@ -284,8 +284,8 @@ fn default_durability_applies_only_to_new_volumes_without_a_class() {
                 let request = CreateVolumeRequest {
                     name: format!("v{id}"),
                     size_bytes: VOLUME_BYTES,
-                    sector_size_bytes: None,
                     durability,
+                    ..Default::default()
                 };
                 let create = async move |server: Server| {
                     server.volumes.create_volume(RequestId(id), request).await
@@ -298,7 +298,7 @@ fn default_durability_applies_only_to_new_volumes_without_a_class() {
             assert_eq!(create_volume(3, None).await, Replicated);
             assert_eq!(create_volume(4, Some(Store)).await, Store);
             let request =
-                ForkVolumeRequest { name: "fork".to_owned(), snapshot: None, durability: None };
+                ForkVolumeRequest { name: "fork".to_owned(), snapshot: None, ..Default::default() };
             let fork = async move |server: Server| {
                 server.volumes.fork_volume(RequestId(5), "v1", request).await
             };

@@ -374,8 +374,11 @@ fn fork_inherits_the_setting_and_a_snapshot_keeps_multi_conn() {
             let request = CreateSnapshotRequest { name: "first".into() };
             server.volumes.create_snapshot(RequestId(1), VOLUME, request).await.unwrap();
             for (id, snapshot) in [(2, None), (3, Some("first".into()))] {
-                let request =
-                    ForkVolumeRequest { name: format!("fork-{id}"), snapshot, durability: None };
+                let request = ForkVolumeRequest {
+                    name: format!("fork-{id}"),
+                    snapshot,
+                    ..Default::default()
+                };
                 assert!(
                     server
                         .volumes

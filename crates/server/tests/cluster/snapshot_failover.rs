@@ -41,7 +41,7 @@ async fn send_call(
             .await
             .map(drop),
         Call::Fork => {
-            let request = ForkVolumeRequest { name, snapshot: None, durability: None };
+            let request = ForkVolumeRequest { name, snapshot: None, ..Default::default() };
             server.volumes.fork_volume(context, "v0", request).await.map(drop)
         }
         Call::Restore => {
@@ -812,12 +812,7 @@ fn server_with_the_name_and_address_of_a_running_one_is_refused() {
 fn paused_server_acknowledges_no_write_after_its_replacement_has_started() {
     run_configured_cluster(1, replace_first_server, async |cluster| {
         let (name, size_bytes) = ("v0".into(), VOLUME_BYTES);
-        let request = snapdisk_api::CreateVolumeRequest {
-            name,
-            size_bytes,
-            sector_size_bytes: None,
-            durability: None,
-        };
+        let request = snapdisk_api::CreateVolumeRequest { name, size_bytes, ..Default::default() };
         let create =
             async |server: Server| server.volumes.create_volume(RequestId(7), request).await;
         let export_name = cluster.nodes[0].call(create).await.unwrap().export_name;
@@ -848,12 +843,8 @@ fn resumed_server_does_not_take_its_replacement_for_an_earlier_incarnation() {
             cluster.nodes[0].process.resume();
             cluster.sleep(30.0).await;
             let (name, size_bytes) = ("v0".into(), VOLUME_BYTES);
-            let request = snapdisk_api::CreateVolumeRequest {
-                name,
-                size_bytes,
-                sector_size_bytes: None,
-                durability: None,
-            };
+            let request =
+                snapdisk_api::CreateVolumeRequest { name, size_bytes, ..Default::default() };
             let create =
                 async |server: Server| server.volumes.create_volume(RequestId(7), request).await;
             let export_name = cluster.nodes[1].call(create).await.unwrap().export_name;
@@ -928,8 +919,8 @@ fn check_snapshot_through_replacement(is_acquisition_recent: bool) {
         let request = snapdisk_api::CreateVolumeRequest {
             name,
             size_bytes: VOLUME_BYTES,
-            sector_size_bytes: None,
             durability,
+            ..Default::default()
         };
         let create =
             async |server: Server| server.volumes.create_volume(RequestId(7), request).await;

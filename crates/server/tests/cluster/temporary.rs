@@ -40,8 +40,7 @@ fn abandoned_imports_and_export_snapshots_expire_unattended() {
             let request = CreateVolumeRequest {
                 name: name.into(),
                 size_bytes: VOLUME_BYTES,
-                sector_size_bytes: None,
-                durability: None,
+                ..Default::default()
             };
             let call = async move |server: Server| {
                 server.volumes.create_volume_with(RequestId(0), request, is_temporary).await

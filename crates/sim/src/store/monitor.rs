@@ -1,6 +1,7 @@
 //! The one object store of a simulation, which checks each change as it is applied.
 
 mod backup;
+mod tenants;
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -372,9 +373,13 @@ impl StoreBackend for MonitoredStore {
                 record.manifest.adopt_generation(position.generation);
             }
         } else if is_manifest_key(key) {
-            let manifest = decode_record(key, &bytes);
+            let manifest: Manifest = decode_record(key, &bytes);
             tracing::debug!(?manifest);
+            let tenant = manifest.tenant.clone().filter(|_| manifest.state == VolumeState::Ready);
             self.record_manifest(manifest, &mut segments_by_root).await;
+            if let Some(tenant) = tenant {
+                self.check_quota(&tenant).await;
+            }
         } else if let Some(log) = parse_log_state_key(key) {
             let log_state: LogState = decode_record(key, &bytes);
             tracing::debug!(%log, ?log_state);

@@ -191,8 +191,8 @@ impl Workload {
             let request = CreateVolumeRequest {
                 name: name.clone(),
                 size_bytes,
-                sector_size_bytes: None,
                 durability,
+                ..Default::default()
             };
             async move { server.volumes.create_volume(id, request).await }
         });
@@ -211,6 +211,7 @@ impl Workload {
             name: name.clone(),
             snapshot: snapshot_name,
             durability: self.random.draw_bool(0.3).then(|| self.draw_durability()),
+            ..Default::default()
         };
         let gateway_outcome = match snapshot.filter(|_| self.random.draw_bool(0.4)) {
             Some(snapshot) => {

@@ -85,8 +85,8 @@ impl Workload {
         let request = CreateVolumeRequest {
             name: name.clone(),
             size_bytes: VOLUME_BYTES.into(),
-            sector_size_bytes: None,
             durability: Some(self.draw_durability()),
+            ..Default::default()
         };
         let creation = self.cluster.call_api(|server| {
             let request = request.clone();

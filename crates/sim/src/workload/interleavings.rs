@@ -240,12 +240,8 @@ impl Workload {
     async fn create_named_volume(&self, name: &str, size_bytes: u64) -> Option<String> {
         let id = self.allocate_request_id();
         let creation = self.cluster.call_api(|server| {
-            let request = CreateVolumeRequest {
-                name: name.into(),
-                size_bytes,
-                sector_size_bytes: None,
-                durability: None,
-            };
+            let request =
+                CreateVolumeRequest { name: name.into(), size_bytes, ..Default::default() };
             async move { server.volumes.create_volume(id, request).await }
         });
         Some(creation.await.result.ok()?.name)
@@ -366,7 +362,7 @@ impl Round<'_> {
         let request = ForkVolumeRequest {
             name: format!("{}-first", self.name),
             snapshot: None,
-            durability: None,
+            ..Default::default()
         };
         self.commit_value(NEW_VALUE).await?;
         self.call_server(async |server, id, name| {
@@ -730,7 +726,7 @@ impl Round<'_> {
 
     async fn fork_snapshot(&self) -> Option<()> {
         let (name, snapshot) = (self.get_fork_name(), Some(SNAPSHOT_NAME.into()));
-        let request = ForkVolumeRequest { name, snapshot, durability: None };
+        let request = ForkVolumeRequest { name, snapshot, ..Default::default() };
         self.call_server(async |server, id, name| {
             server.volumes.fork_volume(id, &name, request).await.map(drop)
         })

@@ -18,6 +18,7 @@ mod reconnection;
 mod replication;
 mod second_cluster;
 mod snapshot_reads;
+mod tenants;
 mod unattended;
 mod use_in_transitions;
 mod verification;

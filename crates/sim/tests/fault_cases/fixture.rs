@@ -58,8 +58,7 @@ pub fn run_scenario(config: &ClusterConfig, scenario: impl AsyncFn(&Fixture)) {
                 let request = CreateVolumeRequest {
                     name: VOLUME.into(),
                     size_bytes: VOLUME_BYTES.into(),
-                    sector_size_bytes: None,
-                    durability: None,
+                    ..Default::default()
                 };
                 server.volumes.create_volume(RequestId(0), request).await
             });
@@ -196,7 +195,7 @@ impl Fixture {
             let request = ForkVolumeRequest {
                 name: name.into(),
                 snapshot: Some(snapshot.into()),
-                durability: None,
+                ..Default::default()
             };
             server.volumes.fork_volume(id, VOLUME, request).await
         });

@@ -45,6 +45,7 @@ impl Volume {
                 volume.checkpoint_periodically(),
                 volume.borrow_dirty_blocks(),
                 volume.expire_absent_connections(),
+                volume.save_io_totals_periodically(),
                 volume.expire_attachments()
             );
         });

@@ -380,6 +380,7 @@ impl Volume {
         self.0.state.update(|state| state.record_mark(&mut next, may_mark, covered.is_some()));
         if next != manifest.value {
             next.last_write_loss = self.get_last_write_loss();
+            self.copy_io_totals(&mut next);
             let saves_all_writes =
                 covered.is_some() && !self.0.state.read(State::is_replay_pending);
             let is_stopping = context.is_stopping.load(Ordering::Relaxed);

@@ -8,6 +8,7 @@ mod checkpoint;
 mod commit_times;
 mod error;
 mod extent_map;
+mod io_totals;
 mod manifest_lock;
 mod mark;
 mod overlay;
@@ -28,7 +29,7 @@ use std::time::Duration;
 use snapdisk_blockmap::reader::VolumeReader;
 use snapdisk_format::log::BatchRecord;
 use snapdisk_format::manifest::write_loss::WriteLoss;
-use snapdisk_format::manifest::{Durability, Manifest};
+use snapdisk_format::manifest::{Durability, IoTotals, Manifest};
 use snapdisk_format::{Epoch, VolumeId};
 use snapdisk_log::Log;
 use snapdisk_log::lease::{Fenced, Lease};
@@ -64,6 +65,7 @@ struct Shared {
     reader: VolumeReader,
     state: StateCell,
     flush_count: Counter,
+    io_totals: parking_lot::Mutex<IoTotals>,
     commit_times: parking_lot::Mutex<CommitTimes>,
     /// Held for the whole of a manifest update, so that one CAS is pending at a time.
     manifest_lock: manifest_lock::ManifestLock,
@@ -113,6 +115,7 @@ impl Volume {
         let volume_log = log.clone();
         let large_commits =
             LargeCommits::new(budget, move || volume_log.get_ownership().has_grants());
+        let io_totals = manifest.io_totals.into();
         let config = context.config.clone();
         let mut state =
             State::new(&context.runtime, config, large_commits, manifest, replayed_batches);
@@ -128,6 +131,7 @@ impl Volume {
             reader,
             state: StateCell::new(state, shared.clone()),
             flush_count: Counter::default(),
+            io_totals,
             commit_times: Default::default(),
             manifest_lock: Default::default(),
             compaction_lock: Default::default(),

@@ -125,9 +125,9 @@ impl Volumes {
                         .create_volume(&CreateVolumeRequest {
                             name,
                             size_bytes,
-                            sector_size_bytes: None,
                             // The report names the class, so the cluster's default must not apply.
                             durability: Some(durability.unwrap_or_default()),
+                            ..Default::default()
                         })
                         .await
                 }

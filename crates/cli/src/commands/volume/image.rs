@@ -34,6 +34,7 @@ use tokio::io::AsyncReadExt;
 
 use self::format::detect_container;
 use super::format_volume;
+use super::tenancy::TenancyOptions;
 use crate::arguments::{VolumeOrSnapshot, parse_sector_size, parse_size};
 use crate::client::ClientOptions;
 use crate::output::{create_progress_bar, format_size};
@@ -68,6 +69,8 @@ pub struct ImportArguments {
     /// store or replicated [default: the cluster's setting, at first store]
     #[arg(long, value_name = "CLASS")]
     durability: Option<DurabilityClass>,
+    #[command(flatten)]
+    tenancy: TenancyOptions,
 }
 
 /// Save a snapshot, or a volume as it is now, as a sparse raw disk image
@@ -83,7 +86,9 @@ pub struct ExportArguments {
 }
 
 pub async fn run_import(arguments: ImportArguments, options: &ClientOptions) -> Result<()> {
-    let ImportArguments { name, file: path, size, sector_size, raw, durability } = arguments;
+    let ImportArguments { name, file: path, size, sector_size, raw, durability, tenancy } =
+        arguments;
+    let (tenant, labels) = tenancy.parse_values()?;
     let describe_error = || format!("cannot import {}", path.display());
     let mut file = open_image(&path).with_context(describe_error)?;
     let image_bytes = inspect_image(&mut file, raw).with_context(describe_error)?;
@@ -105,6 +110,8 @@ pub async fn run_import(arguments: ImportArguments, options: &ClientOptions) -> 
         size_bytes,
         sector_size_bytes: sector_size.map(SectorSize::get_bytes),
         durability,
+        tenant,
+        labels: labels.clone(),
     };
     let staging = create_staging_volume(&api, request).await.with_context(describe_error)?;
     // Only a complete copy gets the final name, by a fork.
@@ -112,7 +119,8 @@ pub async fn run_import(arguments: ImportArguments, options: &ClientOptions) -> 
         let uri = staging.uri.parse()?;
         let client = monitor_server(&uri, connect(&uri, options)).await?;
         monitor_server(&uri, upload_image(&Arc::new(file), image_bytes, &client)).await?;
-        let request = ForkVolumeRequest { name: name.clone(), snapshot: None, durability: None };
+        let request =
+            ForkVolumeRequest { name: name.clone(), labels, ..ForkVolumeRequest::default() };
         let condition = TokenCondition { expected_token: Some(staging.export_name.clone()) };
         api.fork_volume_if(&staging.name, &request, &condition).await?;
         // Until here, the connection keeps the staging volume from expiring or being replaced.

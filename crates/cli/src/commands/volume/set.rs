@@ -1,7 +1,7 @@
 //! `snapdisk volume set`.
 
 use anyhow::Result;
-use snapdisk_api::{DurabilityClass, UpdateVolumeRequest};
+use snapdisk_api::{DurabilityClass, UpdateVolumeRequest, parse_labels};
 use snapdisk_format::manifest::SectorSize;
 
 use super::format_volume;
@@ -39,6 +39,9 @@ struct Changes {
     /// volume without clients
     #[arg(long, value_name = "BOOL", value_parser = clap::builder::BoolishValueParser::new())]
     single_writer: Option<bool>,
+    /// Add or replace a label, or with an empty VALUE remove it; repeatable
+    #[arg(long = "label", value_name = "KEY=VALUE")]
+    labels: Vec<String>,
 }
 
 fn parse_bandwidth(text: &str) -> Result<u64, String> {
@@ -46,7 +49,7 @@ fn parse_bandwidth(text: &str) -> Result<u64, String> {
 }
 
 pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
-    let Changes { durability, sector_size, max_iops, max_bandwidth, single_writer } =
+    let Changes { durability, sector_size, max_iops, max_bandwidth, single_writer, labels } =
         arguments.changes;
     let sector_size_bytes = sector_size.map(SectorSize::get_bytes);
     let request = UpdateVolumeRequest {
@@ -55,6 +58,7 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
         max_iops,
         max_bandwidth,
         single_writer,
+        labels: parse_labels(labels)?,
     };
     let volume = options.create_client()?.update_volume(&arguments.name, &request).await?;
     options.print(&volume, format_volume)

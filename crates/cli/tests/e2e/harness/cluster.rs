@@ -269,12 +269,8 @@ impl Cluster {
     }
 
     pub async fn create_volume(&self, name: &str, size_bytes: u64) -> VolumeInfo {
-        let request = CreateVolumeRequest {
-            name: name.to_owned(),
-            size_bytes,
-            sector_size_bytes: None,
-            durability: None,
-        };
+        let request =
+            CreateVolumeRequest { name: name.to_owned(), size_bytes, ..Default::default() };
         self.create_client().create_volume(&request).await.unwrap()
     }
 

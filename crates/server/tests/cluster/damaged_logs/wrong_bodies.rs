@@ -64,8 +64,11 @@ async fn create_deleted_predecessors(cluster: &Cluster) {
         cluster.create_volume("v0").await;
         write_block(cluster, index + 1).await;
         let id = RequestId(cluster.runtime.random_u64());
-        let request =
-            ForkVolumeRequest { name: format!("fork-{index}"), snapshot: None, durability: None };
+        let request = ForkVolumeRequest {
+            name: format!("fork-{index}"),
+            snapshot: None,
+            ..Default::default()
+        };
         let fork = async move |server: Server| server.volumes.fork_volume(id, "v0", request).await;
         cluster.nodes[0].call(fork).await.unwrap();
         delete_volume(cluster, 0).await;

@@ -79,12 +79,8 @@ fn create_member_content(supported_version: u16) -> Bytes {
 
 /// The harness's own store would write the newest version.
 pub async fn create_volume(cluster: &Cluster, name: &str) {
-    let request = CreateVolumeRequest {
-        name: name.to_owned(),
-        size_bytes: 1 << 20,
-        sector_size_bytes: None,
-        durability: None,
-    };
+    let request =
+        CreateVolumeRequest { name: name.to_owned(), size_bytes: 1 << 20, ..Default::default() };
     let id = RequestId(cluster.runtime.random_u64());
     let create = async move |server: Server| server.volumes.create_volume(id, request).await;
     cluster.nodes[0].call(create).await.unwrap();

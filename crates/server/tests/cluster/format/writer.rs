@@ -85,8 +85,7 @@ async fn write_base_volume(cluster: &Cluster) {
     let request = CreateVolumeRequest {
         name: "base".into(),
         size_bytes: VOLUME_SIZE_BYTES.into(),
-        sector_size_bytes: None,
-        durability: None,
+        ..Default::default()
     };
     call_server(cluster, async |server, id| server.volumes.create_volume(id, request).await).await;
     let schedule = Some(SnapshotSchedule { interval_seconds: 0, retention_seconds: 0 });
@@ -207,7 +206,7 @@ async fn fork_volume(cluster: &Cluster, snapshot: Option<&str>, name: &str) {
     let request = ForkVolumeRequest {
         name: name.into(),
         snapshot: snapshot.map(Into::into),
-        durability: None,
+        ..Default::default()
     };
     call_server(cluster, async |server, id| server.volumes.fork_volume(id, "base", request).await)
         .await;

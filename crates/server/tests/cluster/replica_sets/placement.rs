@@ -30,8 +30,8 @@ async fn create_volumes(cluster: &Cluster) -> Vec<String> {
         let request = CreateVolumeRequest {
             name,
             size_bytes: VOLUME_BYTES,
-            sector_size_bytes: None,
             durability,
+            ..Default::default()
         };
         let id = RequestId(cluster.runtime.random_u64());
         let create = async move |server: Server| server.volumes.create_volume(id, request).await;

@@ -108,8 +108,8 @@ impl Round<'_> {
             let request = CreateVolumeRequest {
                 name: name.clone(),
                 size_bytes,
-                sector_size_bytes: None,
                 durability,
+                ..Default::default()
             };
             async move { server.volumes.create_volume(id, request).await }
         });

@@ -82,7 +82,7 @@ impl Round<'_> {
             skip_count: 0,
         };
         let request =
-            ForkVolumeRequest { name, snapshot: Some(SNAPSHOT_NAME.into()), durability: None };
+            ForkVolumeRequest { name, snapshot: Some(SNAPSHOT_NAME.into()), ..Default::default() };
         let fork =
             node.call_server(async move |it| it.volumes.fork_volume(id, &source, request).await);
         let collection = self.run_during_pause(&node, filter, async {

@@ -74,8 +74,8 @@ impl Workload {
             let request = CreateVolumeRequest {
                 name: name.clone(),
                 size_bytes: VOLUME_BYTES.into(),
-                sector_size_bytes: None,
                 durability: Some(DurabilityClass::Replicated),
+                ..Default::default()
             };
             async move { server.volumes.create_volume(id, request).await }
         });

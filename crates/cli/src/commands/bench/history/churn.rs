@@ -111,8 +111,8 @@ async fn create_volume(cluster: &Cluster, options: &Options) -> Result<VolumeInf
     let request = CreateVolumeRequest {
         name: format!("{}-0", cluster.choose_prefix(options)),
         size_bytes: options.size,
-        sector_size_bytes: None,
         durability: options.durability,
+        ..Default::default()
     };
     Ok(cluster.client.create_volume(&request).await?)
 }

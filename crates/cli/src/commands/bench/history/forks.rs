@@ -40,8 +40,8 @@ pub async fn measure_forks(
     let request = CreateVolumeRequest {
         name: format!("{prefix}-0"),
         size_bytes,
-        sector_size_bytes: None,
         durability: options.durability,
+        ..Default::default()
     };
     let mut volume = match options.existing {
         true => cluster.client.get_volume(&request.name).await?,

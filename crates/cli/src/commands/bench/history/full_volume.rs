@@ -34,7 +34,7 @@ pub struct FullVolume {
 impl FullVolume {
     pub async fn fill(&self, cluster: &Cluster) -> Result<()> {
         let Self { name, size_bytes, durability, snapshot_count, .. } = self.clone();
-        let request = CreateVolumeRequest { name, size_bytes, sector_size_bytes: None, durability };
+        let request = CreateVolumeRequest { name, size_bytes, durability, ..Default::default() };
         let info = cluster.client.create_volume(&request).await?;
         let export = &cluster.open_export(&info.export_name).await?;
         stream::iter((0..self.block_count).step_by(BLOCKS_PER_CHUNK as usize))

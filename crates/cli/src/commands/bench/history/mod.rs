@@ -181,7 +181,7 @@ impl Cluster {
         let request = ForkVolumeRequest {
             name: name.to_owned(),
             snapshot: snapshot.map(str::to_owned),
-            durability: None,
+            ..Default::default()
         };
         Ok(self.client.fork_volume(source, &request).await?)
     }

@@ -152,8 +152,8 @@ impl Population {
                 let request = CreateVolumeRequest {
                     name: name.clone(),
                     size_bytes: self.size_bytes,
-                    sector_size_bytes: None,
                     durability: self.durability,
+                    ..Default::default()
                 };
                 cluster.client.create_volume(&request).await?
             }

@@ -1,0 +1,111 @@
+//! The admission of a new volume, and the wait of any request for its tenant's quota.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join, try_join_all};
+use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_model::CatalogError;
+use snapdisk_records::{SwapOutcome, Versioned, read_manifest, swap_manifest};
+use snapdisk_runtime::{Backoff, Runtime};
+use snapdisk_store::Store;
+
+use super::{CreationConfig, Creator, INITIAL_POLL_INTERVAL, abandon_creation};
+use crate::Edit;
+use crate::filter_index::{create_empty_objects, maintain_filter_indexes};
+use crate::tenants::{PendingChange, QuotaDecision, QuotaRequest, QuotaRouter};
+
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Creator {
+    #[must_use]
+    pub fn with_quota_router(mut self, router: Arc<dyn QuotaRouter>) -> Self {
+        self.quota_router = Some(router);
+        self
+    }
+
+    /// Creates the index entries of `content`, and reserves its quota. A failure abandons `draft`.
+    /// The name is bound first, so the loser of a race for a name takes no quota from another request.
+    pub(super) async fn admit_volume(
+        &self,
+        draft: &Versioned<Manifest>,
+        content: &Manifest,
+    ) -> Result<(), CatalogError> {
+        let Self { runtime, store, config, .. } = self;
+        let reserve = async {
+            let Some(request) = QuotaRequest::for_creation(content) else { return Ok(()) };
+            let router = self.quota_router.as_deref().ok_or_else(|| {
+                CatalogError::Internal("this creator has no router for quota requests".to_owned())
+            })?;
+            reserve_quota(runtime, store, config, router, request).await
+        };
+        let keys = content.list_filter_index_keys();
+        let (indexing, reservation) = join(create_empty_objects(store, &keys), reserve).await;
+        let Err(error) = reservation.and(indexing.map_err(CatalogError::from)) else {
+            return Ok(());
+        };
+        let (SwapOutcome::Applied(current) | SwapOutcome::Superseded(current)) =
+            swap_manifest(runtime, store, draft, draft.value.clone().into_tombstone()).await?;
+        maintain_filter_indexes(store, &current, &[]).await?;
+        Err(error)
+    }
+}
+
+/// Returns once the tenant's record covers `request`.
+///
+/// A refusal waits for the outcomes of the changes that were pending at the first attempt, and
+/// cancels those that have none after `config.timeout`. So a crashed request uses no quota.
+pub async fn reserve_quota(
+    runtime: &Runtime,
+    store: &Store,
+    config: &CreationConfig,
+    router: &dyn QuotaRouter,
+    request: QuotaRequest,
+) -> Result<(), CatalogError> {
+    let mut backoff = Backoff::new(INITIAL_POLL_INTERVAL, MAX_POLL_INTERVAL);
+    let mut awaited = None;
+    loop {
+        let QuotaDecision::Exceeded { message, pending_changes } =
+            router.request_quota(request.clone()).await?
+        else {
+            return Ok(());
+        };
+        let (deadline, awaited_changes) = awaited
+            .get_or_insert_with(|| (runtime.now() + config.timeout, pending_changes.clone()));
+        awaited_changes.retain(|change| pending_changes.contains(change));
+        if awaited_changes.is_empty() {
+            runtime.mark_coverage("quota_exceeded");
+            return Err(CatalogError::LimitExceeded(message));
+        }
+        if runtime.now() >= *deadline {
+            let cancel = |&change| cancel_change(runtime, store, router, change);
+            try_join_all(awaited_changes.iter().map(cancel)).await?;
+        }
+        runtime.sleep(backoff.take_delay()).await;
+    }
+}
+
+/// Afterwards the manifest shows the final outcome of the change.
+async fn cancel_change(
+    runtime: &Runtime,
+    store: &Store,
+    router: &dyn QuotaRouter,
+    (volume, request_id): PendingChange,
+) -> Result<(), CatalogError> {
+    runtime.mark_coverage("quota_pending_change_cancelled");
+    let manifest = read_manifest(store, volume).await?;
+    match request_id {
+        None => {
+            let config = CreationConfig { timeout: Duration::ZERO };
+            abandon_creation(runtime, store, &config, manifest).await?;
+        }
+        Some(request_id) if manifest.state == VolumeState::Ready => {
+            match router.edit_volume(manifest, Edit::RefuseRequest(request_id)).await {
+                Ok(_) | Err(CatalogError::NotFound(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Some(_) => {}
+    }
+    Ok(())
+}

@@ -1,0 +1,228 @@
+//! The commands for tenants, and the reach of a tenant's credential.
+
+use reqwest::Method;
+use serde_json::Value;
+
+use super::*;
+
+/// Returns two servers with the template `base` and the volume `plain`, which have no tenant, the
+/// volumes `own` of `acme` and `secret` of `rival`, and a snapshot `s` of each.
+async fn start_tenant_cluster() -> Cluster {
+    let options = ClusterOptions { server_count: 2, has_credentials: true, ..Default::default() };
+    let cluster = Cluster::start_with_options(options).await;
+    for command_line in [
+        "tenant create acme --max-volumes 3 --max-size 1G",
+        "tenant create rival",
+        "credentials issue acme --tenant acme --template base* --authority pki/authority",
+        "volume create base --size 1M",
+        "volume create plain --size 1M --label env=prod",
+        "volume create secret --size 1M --tenant rival --label env=prod",
+        "volume create base-fake --size 1M --tenant rival",
+        "volume create own --size 1M --label env=prod --credentials pki/acme",
+    ] {
+        cluster.run_cli(command_line).await.expect_success();
+    }
+    for name in ["base", "plain", "secret", "own"] {
+        cluster.run_cli(&format!("snapshot create {name}@s")).await.expect_success();
+    }
+    cluster
+}
+
+async fn run_as_tenant(cluster: &Cluster, command_line: &str) -> CommandOutput {
+    cluster.run_cli(&format!("{command_line} --credentials pki/acme")).await
+}
+
+async fn list_names(cluster: &Cluster, command_line: &str) -> String {
+    let items = cluster.run_cli_json(command_line).await;
+    let names = items.as_array().unwrap().iter().map(|item| item["name"].as_str().unwrap());
+    names.collect::<Vec<_>>().join(" ")
+}
+
+#[tokio::test]
+async fn tenant_forks_imports_labels_and_reads_its_usage() {
+    let cluster = start_tenant_cluster().await;
+    fs::write(cluster.get_directory().join("image.raw"), vec![7; 1 << 20]).unwrap();
+    for command_line in [
+        "volume fork base@s fork --label env=test --label team=web",
+        "volume import image image.raw --label team=web",
+        "volume export image copy.raw",
+        "volume set own --label env= --label team=db --durability store",
+        "volume resize own --size 2M",
+        "volume restore own@s",
+        "volume reset-export own",
+        "snapshot holds own",
+    ] {
+        run_as_tenant(&cluster, command_line).await.expect_success();
+    }
+    for (command_line, expected) in [
+        ("volume fork base@s extra", "it has 3 volume(s), and max_volumes is 3"),
+        ("volume import extra image.raw", "max_volumes is 3"),
+        ("volume resize own --size 1G", "max_size_bytes is 1073741824"),
+        ("volume create extra --size 1M --tenant rival", "no write access to tenant"),
+        ("volume create extra --size 1M --label env", "is not KEY=VALUE"),
+        ("volume set own --max-iops 0", "cannot change max_iops"),
+        ("volume list --tenant rival", "no read access to tenant"),
+        ("volume delete base --with-snapshots", "no write access"),
+        ("volume fork base-fake extra", "volume base-fake does not exist"),
+        ("tenant show rival", "no read access"),
+        ("tenant set acme --max-volumes 9", "is limited to tenant acme"),
+    ] {
+        run_as_tenant(&cluster, command_line).await.expect_failure(expected);
+    }
+    for (command_line, expected) in [
+        ("volume list --credentials pki/acme", "fork image own"),
+        ("volume usage --credentials pki/acme", "fork image own"),
+        ("volume list --label env=prod --credentials pki/acme", ""),
+        ("volume list --label env=prod", "plain secret"),
+        ("volume list --tenant acme --label team=web --label env=test", "fork"),
+        ("volume list --label team=web --prefix im", "image"),
+        ("volume list --prefix base", "base base-fake"),
+        ("tenant list", "acme rival"),
+        ("tenant list --credentials pki/acme", "acme"),
+    ] {
+        assert_eq!(list_names(&cluster, command_line).await, expected, "{command_line}");
+    }
+    let tenant = cluster.run_cli_json("tenant show acme --credentials pki/acme").await;
+    assert_eq!(
+        (&tenant["volume_count"], &tenant["provisioned_bytes"]),
+        (&json!(3), &json!(3 << 20))
+    );
+    assert_eq!(tenant["io"]["written_bytes"], 1 << 20);
+    assert!(tenant["stored_bytes"].as_u64().unwrap() > 0);
+
+    assert_eq!(cluster.run_cli_json("volume fork secret@s copy").await["tenant"], "rival");
+    cluster.run_cli("tenant delete rival").await.expect_failure("has 3 volume(s)");
+    for name in ["secret", "copy", "base-fake"] {
+        cluster.run_cli(&format!("volume delete {name} --with-snapshots")).await.expect_success();
+    }
+    cluster.run_cli("tenant delete rival").await.expect_success();
+    assert_eq!(list_names(&cluster, "tenant list").await, "acme");
+}
+
+/// The calls are those of the OpenAPI document, so a new route is tested too.
+#[tokio::test]
+async fn no_api_call_of_a_tenant_reaches_another_volume() {
+    let cluster = start_tenant_cluster().await;
+    let token = fs::read_to_string(cluster.get_directory().join("pki/acme/api-token")).unwrap();
+    let (server, client) = (&cluster.servers[0], cluster.servers[0].create_http_client());
+    let send = async |method: &str, path: &str, body: Option<&Value>| {
+        let method = Method::from_bytes(method.to_uppercase().as_bytes()).unwrap();
+        let url = format!("{}{path}", server.api_url.trim_end_matches('/'));
+        let mut request = client.request(method, url).bearer_auth(token.trim());
+        if let Some(body) = body {
+            request = request.json(body);
+        }
+        let response = request.send().await.unwrap();
+        (response.status().as_u16(), response.text().await.unwrap())
+    };
+    let bodies = json!({
+        "fork": {"name": "stolen"},
+        "resize": {"size_bytes": 2 << 20},
+        "restore": {"snapshot": "s"},
+        "snapshots": {"name": "t"},
+        "settings": {"labels": {"a": "b"}},
+        "detach": {"attachment_id": "0000000000000001", "force": true},
+        "volumes": {"name": "stolen", "size_bytes": 4096, "tenant": "rival"},
+    });
+    let (admin, empty_body) = (cluster.create_client(), json!({}));
+    let before = admin.list_volumes().await.unwrap();
+    let document: Value =
+        serde_json::from_str(&send("get", "/openapi.json", None).await.1).unwrap();
+    for (route, operations) in document["paths"].as_object().unwrap() {
+        for (method, operation) in operations.as_object().unwrap() {
+            let body = bodies.get(route.rsplit('/').next().unwrap()).unwrap_or(&empty_body);
+            let body = operation.get("requestBody").map(|_| body);
+            let mut responses = Vec::new();
+            for name in ["absent", "secret", "plain"] {
+                let path = route.replace("{name}", name).replace("{id}", "0000000000000001");
+                let path = path.replace("{snapshot}", "s").replace("{newer}", "s");
+                let (status, text) = send(method, &path, body).await;
+                responses.push((status, text.replace(name, "NAME")));
+            }
+            let (status, text) = &responses[1];
+            let is_empty_result = route.contains("/holds") || route.ends_with("/write-loss");
+            if route.contains("{name}") {
+                assert!(
+                    responses.iter().all(|it| *it == responses[0]),
+                    "{method} {route}: {responses:?}"
+                );
+                assert!([403, 404].contains(status) || is_empty_result, "{method} {route}: {text}");
+            } else {
+                assert!(*status == 403 || method == "get", "{method} {route}: {text}");
+                assert!(
+                    *status == 403 || !text.contains("rival") && !text.contains("NAME"),
+                    "{route}: {text}"
+                );
+            }
+        }
+    }
+    assert_eq!(send("get", "/metrics", None).await.0, 403);
+    // A server may have cached the source of this fork.
+    for server in &cluster.servers {
+        let fork = format!("volume fork secret@s copy-{} --api {}", server.name, server.api_url);
+        cluster.run_cli(&fork).await.expect_success();
+    }
+    run_as_tenant(&cluster, "volume fork secret@s stolen").await.expect_failure("does not exist");
+    let mut after = admin.list_volumes().await.unwrap();
+    after.retain(|volume| !volume.name.starts_with("copy-"));
+    assert_eq!(after, before);
+}
+
+#[tokio::test]
+async fn nbd_and_gateways_of_a_tenant_reach_only_its_volumes_and_templates() {
+    let cluster = start_tenant_cluster().await;
+    let (network, address) = (load_network(&cluster, "acme"), &cluster.servers[0].nbd_address);
+    let open_export =
+        async |name: &str| dial_server(&network, address).await.unwrap().open_export(name).await;
+    let secret = cluster.create_client().get_volume("secret").await.unwrap();
+    for name in ["secret", "secret@s", &secret.export_name, "plain", "base-fake", "absent"] {
+        let error = open_export(name).await.err().unwrap();
+        assert!(error.to_string().contains("does not exist"), "{name}: {error}");
+    }
+    // The first server forwards these connections.
+    for (name, expected) in [("own", false), ("base", true)] {
+        cluster.run_cli(&format!("volume move {name} --to server-1")).await.expect_success();
+        let client = Client::start(&create_runtime(), open_export(name).await.unwrap());
+        assert_eq!(client.write(0, vec![1; 4096].into()).await.is_err(), expected, "{name}");
+        client.disconnect().await;
+    }
+    let list = "h.set_opt_mode(True); h.connect_uri(uri); h.opt_list(lambda name, _: print(name))";
+    assert_eq!(run_libnbd(&cluster, "acme", "", list).await.expect_success(), "own\n");
+    let describe = "h.set_opt_mode(True); h.connect_uri(uri); h.opt_info()";
+    run_libnbd(&cluster, "acme", "secret", describe).await.expect_failure("nbd_opt_info");
+
+    let (volume, attachment) = (secret.id.parse().unwrap(), AttachmentId(1));
+    for call in [
+        Call::Resolve { target: "secret".into() },
+        Call::Resolve { target: "secret@s".into() },
+        Call::Locate(Export::Volume { volume, attachment }),
+        Call::Open(Export::Volume { volume, attachment }),
+        Call::Open(Export::Snapshot { volume, snapshot: SnapshotId(1) }),
+    ] {
+        let mut handshake = dial_server(&network, address).await.unwrap();
+        let result: Result<(), Refusal> =
+            call_service(&mut handshake, Service::Gateway, &call).await.unwrap();
+        let text = format!("{result:?}");
+        assert!(
+            text.contains("has no access") || text.contains("does not exist"),
+            "{call:?}: {text}"
+        );
+    }
+    run_as_tenant(&cluster, "attach base --socket refused.sock")
+        .await
+        .expect_failure("no attach access");
+    for (target, command) in [
+        ("own", "write -P 4 0 64k"),
+        ("base@s --ephemeral", "read -P 0 0 4k"),
+        ("fork --fork-of base@s", "write -P 5 0 4k"),
+    ] {
+        let command_line = format!("attach {target} --socket own.sock --credentials pki/acme");
+        let arguments: Vec<_> = command_line.split(' ').collect();
+        let mut gateway = Process::spawn("gateway", cluster.create_command(&arguments));
+        run_qemu_io(&gateway.wait_for_line("nbd+unix").await, &[command]).await.expect_success();
+        assert!(gateway.terminate().await.success());
+    }
+    assert_eq!(cluster.run_cli_json("volume show fork").await["tenant"], "acme");
+    let command_line = "attach stolen --fork-of secret@s --socket refused.sock";
+    run_as_tenant(&cluster, command_line).await.expect_failure("volume secret does not exist");
+}

@@ -1,0 +1,140 @@
+//! The administration calls on tenants.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use snapdisk_api::{
+    ApiError, CatalogError, CreateTenantRequest, ErrorCode, Page, PageRequest, RequestId,
+    TenantInfo, UpdateTenantRequest, VolumeFilter, validate_name,
+};
+use snapdisk_catalog::tenants::{self, QuotaChange, TenantState};
+use snapdisk_cluster::{Cluster, Node, SettingsManager};
+use snapdisk_format::Feature;
+use snapdisk_format::tenant::{TENANTS_PREFIX, get_tenant_key};
+use snapdisk_records::ObjectError;
+
+use crate::cumulative_usage::{UsageReporter, decode_io_totals, encode_io_totals};
+
+const MAX_CONCURRENT_READS: usize = 100;
+
+pub struct TenantOperations {
+    node: Arc<Node>,
+    cluster_settings: Arc<SettingsManager>,
+    usage: UsageReporter,
+}
+
+impl TenantOperations {
+    pub(crate) fn new(cluster: &Cluster, usage: UsageReporter) -> Self {
+        Self { node: cluster.node.clone(), cluster_settings: cluster.settings.clone(), usage }
+    }
+
+    pub async fn create_tenant(
+        &self,
+        request_id: RequestId,
+        request: CreateTenantRequest,
+    ) -> Result<TenantInfo, ApiError> {
+        let CreateTenantRequest { name, max_volumes, max_size_bytes } = request;
+        let Node { runtime, store, .. } = &*self.node;
+        if !store.is_feature_active(Feature::Tenants) {
+            // Another server may have seen the activation.
+            self.cluster_settings.get_settings().await?;
+        }
+        Feature::Tenants
+            .require_version(store.get_format_version(), "a tenant")
+            .map_err(|error| ApiError::new(ErrorCode::FailedPrecondition, error.to_string()))?;
+        let quota = QuotaChange { max_volume_count: max_volumes, max_size_bytes };
+        let state = tenants::create_tenant(runtime, store, request_id, &name, quota).await?;
+        Ok(describe_tenant(&name, &state))
+    }
+
+    pub async fn update_tenant(
+        &self,
+        request_id: RequestId,
+        name: &str,
+        request: UpdateTenantRequest,
+    ) -> Result<TenantInfo, ApiError> {
+        let UpdateTenantRequest { max_volumes, max_size_bytes, recount } = request;
+        let Node { runtime, store, .. } = &*self.node;
+        let quota = QuotaChange { max_volume_count: max_volumes, max_size_bytes };
+        let state =
+            tenants::update_tenant(runtime, store, request_id, name, quota, recount).await?;
+        Ok(describe_tenant(name, &state))
+    }
+
+    pub async fn delete_tenant(&self, request_id: RequestId, name: &str) -> Result<(), ApiError> {
+        Ok(tenants::delete_tenant(&self.node.runtime, &self.node.store, request_id, name).await?)
+    }
+
+    /// Measures each volume of the tenant.
+    pub async fn get_tenant(&self, name: &str) -> Result<TenantInfo, ApiError> {
+        // The record is read first, so a volume that is deleted meanwhile is never counted twice.
+        let state = tenants::read_tenant_state(&self.node.runtime, &self.node.store, name).await?;
+        let (mut stored_bytes, mut io_totals) = (0, state.record.deleted_io_totals);
+        let filter = VolumeFilter { tenant: Some(name.to_owned()), ..VolumeFilter::default() };
+        let (mut request, mut problem) = (PageRequest::default(), None);
+        loop {
+            let page = self.usage.list_usage(&request, &filter, |_| true).await?;
+            for volume in page.items {
+                stored_bytes += volume.stored_bytes;
+                io_totals += decode_io_totals(volume.io);
+                let describe = |cause| format!("cannot measure volume {}: {cause}", volume.name);
+                problem = problem.or(volume.problem.as_ref().map(describe));
+            }
+            request.cursor = page.next_cursor;
+            if request.cursor.is_none() {
+                let (stored_bytes, io) = (Some(stored_bytes), Some(encode_io_totals(io_totals)));
+                return Ok(TenantInfo {
+                    stored_bytes,
+                    io,
+                    problem,
+                    ..describe_tenant(name, &state)
+                });
+            }
+        }
+    }
+
+    /// Lists in ascending order of name.
+    pub async fn list_tenants(&self, request: PageRequest) -> Result<Page<TenantInfo>, ApiError> {
+        let limit = request.get_limit()?;
+        request.cursor.iter().try_for_each(|cursor| validate_name("cursor's tenant", cursor))?;
+        let start_after = request.cursor.as_deref().map(get_tenant_key);
+        let store = self.node.store.limit_retries();
+        let page = store.list_page(TENANTS_PREFIX, start_after.as_deref()).await;
+        let page = page.map_err(ObjectError::from)?;
+        let has_more = page.is_truncated || page.objects.len() > limit;
+        let keys = page.objects.iter().take(limit);
+        let names: Vec<_> =
+            keys.filter_map(|it| Some(it.key.strip_prefix(TENANTS_PREFIX)?.to_owned())).collect();
+        let next_cursor = names.last().filter(|_| has_more).cloned();
+        let reads = stream::iter(names).map(|name| self.find_listed_tenant(name));
+        let items: Vec<_> = reads.buffered(MAX_CONCURRENT_READS).try_collect().await?;
+        Ok(Page { items: items.into_iter().flatten().collect(), next_cursor })
+    }
+
+    /// Returns `None` for a deleted tenant.
+    pub(crate) async fn find_listed_tenant(
+        &self,
+        name: String,
+    ) -> Result<Option<TenantInfo>, ApiError> {
+        match tenants::read_tenant_state(&self.node.runtime, &self.node.store, &name).await {
+            Ok(state) => Ok(Some(describe_tenant(&name, &state))),
+            Err(CatalogError::NotFound(_) | CatalogError::InvalidArgument(_)) => Ok(None),
+            Err(CatalogError::Damaged(message)) => {
+                Ok(Some(TenantInfo { name, problem: Some(message), ..TenantInfo::default() }))
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+fn describe_tenant(name: &str, TenantState { record, used }: &TenantState) -> TenantInfo {
+    TenantInfo {
+        name: name.to_owned(),
+        created_at_unix_seconds: record.created_at_unix_seconds,
+        max_volumes: record.max_volume_count,
+        max_size_bytes: record.max_size_bytes,
+        volume_count: used.volume_count,
+        provisioned_bytes: used.size_bytes,
+        ..TenantInfo::default()
+    }
+}

@@ -1,0 +1,525 @@
+//! Tenants: quotas, filtered lists and usage.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use snapdisk_api::*;
+use snapdisk_format::VolumeId;
+use snapdisk_format::catalog::IndexEntry;
+use snapdisk_server::Server;
+use snapdisk_store::{Operation, PutCondition, StoreBackend};
+
+use crate::damaged_manifests::Damage;
+use crate::harness::*;
+
+const MIB: u64 = 1 << 20;
+
+/// A request to change one volume, with a fixed identifier.
+#[derive(Clone, Debug)]
+enum Change {
+    Create(u64),
+    Fork(&'static str),
+    Resize(u64),
+    Snapshot(&'static str),
+    Restore(&'static str),
+    SetLabels(&'static str),
+    Delete,
+}
+
+impl Change {
+    async fn execute(self, server: Server, id: RequestId, name: String) -> Result<(), ApiError> {
+        let (volumes, tenant) = (&server.volumes, Some("acme".to_owned()));
+        let labels = parse_labels(["state=new"]).unwrap();
+        match self {
+            Self::Create(size_bytes) => {
+                let request =
+                    CreateVolumeRequest { name, size_bytes, tenant, labels, ..Default::default() };
+                let is_temporary = parse_import_name(&request.name).is_some();
+                volumes.create_volume_with(id, request, is_temporary).await.map(drop)
+            }
+            Self::Fork(source) => {
+                let (source, snapshot) = split_snapshot_name(source);
+                let snapshot = snapshot.map(str::to_owned);
+                let request =
+                    ForkVolumeRequest { name, snapshot, tenant, labels, ..Default::default() };
+                volumes.fork_volume(id, source, request).await.map(drop)
+            }
+            Self::Resize(size_bytes) => {
+                volumes.resize_volume(id, &name, ResizeVolumeRequest { size_bytes }).await.map(drop)
+            }
+            Self::Snapshot(snapshot) => {
+                let request = CreateSnapshotRequest { name: snapshot.into() };
+                volumes.create_snapshot(id, &name, request).await.map(drop)
+            }
+            Self::Restore(snapshot) => {
+                let request = RestoreVolumeRequest { snapshot: snapshot.into(), force: true };
+                volumes.restore_volume(id, &name, request).await.map(drop)
+            }
+            Self::SetLabels(labels) => {
+                let labels = parse_labels([labels]).unwrap();
+                let request = UpdateVolumeRequest { labels, ..Default::default() };
+                volumes.update_volume(id, &name, request).await.map(drop)
+            }
+            Self::Delete => {
+                let request = DeleteVolumeRequest { with_snapshots: true, force: true };
+                volumes.delete_volume(id, &name, request).await
+            }
+        }
+    }
+}
+
+impl Cluster {
+    fn draw_request_id(&self) -> RequestId {
+        RequestId(self.runtime.random_u64())
+    }
+
+    async fn create_tenant(&self, max_volumes: u64, max_size_bytes: u64) {
+        let (max_volumes, max_size_bytes) = (Some(max_volumes), Some(max_size_bytes));
+        let request = CreateTenantRequest { name: "acme".into(), max_volumes, max_size_bytes };
+        let id = self.draw_request_id();
+        self.nodes[0]
+            .call(async move |it| it.tenants.create_tenant(id, request).await)
+            .await
+            .unwrap();
+    }
+
+    async fn show_tenant(&self) -> TenantInfo {
+        self.nodes[0].call(async |it| it.tenants.get_tenant("acme").await).await.unwrap()
+    }
+
+    async fn send_change(&self, index: usize, name: &str, change: Change) -> Result<(), ApiError> {
+        let id = self.draw_request_id();
+        self.nodes[index].call(|server| change.execute(server, id, name.to_owned())).await
+    }
+
+    async fn expect_change(&self, name: &str, change: Change) {
+        self.send_change(0, name, change).await.unwrap();
+    }
+
+    async fn expect_quota_refusal(&self, name: &str, change: Change) {
+        let error = self.send_change(0, name, change).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::LimitExceeded, "{error}");
+        assert!(error.message.contains("quota of tenant acme"), "{error}");
+    }
+
+    async fn list_filtered_names(
+        &self,
+        tenant: Option<&str>,
+        label: Option<&str>,
+        prefix: &str,
+    ) -> Vec<String> {
+        let (tenant, labels) = (tenant.map(str::to_owned), parse_labels(label).unwrap());
+        let filter = VolumeFilter { tenant, labels, name_prefix: prefix.to_owned() };
+        let list = async move |server: Server| {
+            server.lister.list_selected_volumes(&PageRequest::default(), &filter, |_| true).await
+        };
+        self.nodes[0].call(list).await.unwrap().items.into_iter().map(|it| it.name).collect()
+    }
+
+    async fn collect_all_garbage(&self) {
+        let request = GcRequest { volume: None, dry_run: false };
+        self.nodes[0].call(async |it| it.jobs.run_gc(request, &|_| ()).await).await.unwrap();
+    }
+}
+
+#[test]
+fn concurrent_creations_fill_the_quota_exactly() {
+    run_cluster(3, async |cluster| {
+        cluster.create_tenant(10, 0).await;
+        let cluster = &*cluster;
+        // Each name has two competitors, whose loser must not use a slot.
+        let create = async |number: usize| {
+            cluster.send_change(number % 3, &format!("v{}", number / 2), Change::Create(MIB)).await
+        };
+        let results = join_all((0..60).map(create)).await;
+        assert_eq!(results.iter().filter(|result| result.is_ok()).count(), 10, "{results:?}");
+        let names = cluster.list_filtered_names(Some("acme"), None, "").await;
+        assert_eq!((names.len(), cluster.show_tenant().await.volume_count), (10, 10));
+        assert_eq!(cluster.objects.list_objects("tenant-index/").len(), 10);
+        cluster.expect_quota_refusal("next", Change::Create(MIB)).await;
+        cluster.send_change(1, &names[0], Change::Delete).await.unwrap();
+        cluster.expect_change("next", Change::Create(MIB)).await;
+    });
+}
+
+#[test]
+fn size_quota_refuses_each_kind_of_growth_and_no_write() {
+    run_cluster(2, async |cluster| {
+        cluster.create_tenant(0, 4 * MIB).await;
+        for change in [
+            Change::Create(MIB),
+            Change::Snapshot("small"),
+            Change::Resize(3 * MIB),
+            Change::Snapshot("large"),
+            Change::Restore("small"),
+        ] {
+            cluster.expect_change("a", change).await;
+        }
+        cluster.expect_change("b", Change::Create(2 * MIB)).await;
+        cluster.expect_quota_refusal("a", Change::Restore("large")).await;
+        cluster.expect_quota_refusal("a", Change::Resize(2 * MIB + 512)).await;
+        cluster.expect_quota_refusal("c", Change::Fork("b")).await;
+        cluster.expect_quota_refusal("c", Change::Fork("a@large")).await;
+        // An import of the last byte needs its temporary volume and the fork of that.
+        const STAGING: &str = "c.snapdisk-incomplete-import";
+        cluster.expect_quota_refusal(STAGING, Change::Create(2 * MIB)).await;
+        cluster.expect_change(STAGING, Change::Create(MIB)).await;
+        cluster.expect_change("c", Change::Fork(STAGING)).await;
+        assert_eq!(cluster.show_tenant().await.provisioned_bytes, 4 * MIB);
+
+        let request = UpdateTenantRequest { max_size_bytes: Some(MIB), ..Default::default() };
+        let update =
+            async |it: Server| it.tenants.update_tenant(RequestId(1), "acme", request).await;
+        cluster.nodes[1].call(update).await.unwrap();
+        cluster.connect(0, "b").await.write(0, create_block(1)).await.unwrap();
+        cluster.expect_change("a", Change::Restore("small")).await;
+        let delete = async || {
+            let id = cluster.draw_request_id();
+            cluster.nodes[1].call(async move |it| it.tenants.delete_tenant(id, "acme").await).await
+        };
+        for name in ["a", "b", "c", STAGING] {
+            assert_eq!(delete().await.unwrap_err().code, ErrorCode::FailedPrecondition);
+            cluster.expect_change(name, Change::Delete).await;
+        }
+        delete().await.unwrap();
+        let error = cluster.send_change(0, "d", Change::Create(MIB)).await.unwrap_err();
+        assert_eq!(error.message, "tenant acme does not exist");
+    });
+}
+
+/// The server crashes in each round trip of the request in turn, and no client repeats it.
+fn check_crash_at_each_step(name: &'static str, change: &Change) {
+    for delay_ms in (25..1000).step_by(50) {
+        run_seed(
+            delay_ms,
+            2,
+            0,
+            |_| {},
+            async |cluster| {
+                cluster.create_tenant(2, 4 * MIB).await;
+                cluster.expect_change("a", Change::Create(MIB)).await;
+                let request = change.clone().execute(
+                    cluster.nodes[1].server.clone(),
+                    RequestId(1),
+                    name.into(),
+                );
+                cluster.nodes[1]
+                    .process
+                    .get_runtime()
+                    .spawn_detached(async { drop(request.await) });
+                cluster.runtime.sleep(Duration::from_millis(delay_ms)).await;
+                cluster.kill_node(1);
+                cluster.sleep(1.0).await;
+
+                let mut volumes = Vec::new();
+                for name in ["a", "b"] {
+                    volumes.extend(snapdisk_catalog::find_volume(&cluster.store, name).await.ok());
+                }
+                for value in [None, Some("new"), Some("old")] {
+                    let selected = volumes
+                        .iter()
+                        .filter(|it| value.is_none_or(|value| it.labels["state"].value == value));
+                    let expected: Vec<_> = selected.map(|it| it.name.clone()).collect();
+                    let label = value.map(|value| format!("state={value}"));
+                    let tenant = label.is_none().then_some("acme");
+                    assert_eq!(
+                        cluster.list_filtered_names(tenant, label.as_deref(), "").await,
+                        expected
+                    );
+                }
+                let used_bytes: u64 = volumes.iter().map(|volume| volume.size_bytes).sum();
+                assert_eq!(cluster.show_tenant().await.provisioned_bytes, used_bytes);
+                if volumes.len() < 2 {
+                    cluster
+                        .expect_quota_refusal("c", Change::Create(4 * MIB - used_bytes + 512))
+                        .await;
+                    cluster.expect_change("c", Change::Create(4 * MIB - used_bytes)).await;
+                }
+                cluster.expect_quota_refusal("d", Change::Create(512)).await;
+
+                for name in cluster.list_filtered_names(None, None, "").await {
+                    cluster.expect_change(&name, Change::Delete).await;
+                }
+                cluster.collect_all_garbage().await;
+                let objects = cluster.objects.list_objects("").into_iter();
+                let keys: Vec<_> = objects.map(|object| object.key).collect();
+                let is_garbage =
+                    |key: &&String| key.contains("labels/") || key.contains("tenant-index/");
+                assert_eq!(keys.iter().find(is_garbage), None, "after a crash at {delay_ms} ms");
+            },
+        );
+    }
+}
+
+#[test]
+fn crash_of_a_creation_leaves_exact_quota_and_lists() {
+    check_crash_at_each_step("b", &Change::Create(MIB));
+}
+
+#[test]
+fn crash_of_a_fork_leaves_exact_quota_and_lists() {
+    check_crash_at_each_step("b", &Change::Fork("a"));
+}
+
+#[test]
+fn crash_of_a_resize_leaves_exact_quota_and_lists() {
+    check_crash_at_each_step("a", &Change::Resize(3 * MIB));
+}
+
+#[test]
+fn crash_of_a_deletion_leaves_exact_quota_and_lists() {
+    check_crash_at_each_step("a", &Change::Delete);
+}
+
+#[test]
+fn crash_of_a_label_change_leaves_exact_quota_and_lists() {
+    check_crash_at_each_step("a", &Change::SetLabels("state=old"));
+}
+
+#[test]
+fn late_attempts_of_a_tenants_requests_change_nothing() {
+    run_cluster(1, async |cluster| {
+        let create = async |id| {
+            let request = CreateTenantRequest { name: "acme".into(), ..Default::default() };
+            let call =
+                async move |it: Server| it.tenants.create_tenant(RequestId(id), request).await;
+            cluster.nodes[0].call(call).await.map(drop).map_err(|error| error.code)
+        };
+        let delete = async |id| {
+            let call =
+                async move |it: Server| it.tenants.delete_tenant(RequestId(id), "acme").await;
+            cluster.nodes[0].call(call).await.map_err(|error| error.code)
+        };
+        assert_eq!([create(1).await, create(1).await], [Ok(()), Ok(())]);
+        assert_eq!(create(2).await, Err(ErrorCode::AlreadyExists));
+        cluster.expect_change("a", Change::Create(MIB)).await;
+        assert_eq!(delete(3).await, Err(ErrorCode::FailedPrecondition));
+        cluster.expect_change("a", Change::Delete).await;
+        assert_eq!(delete(3).await, Err(ErrorCode::FailedPrecondition));
+        assert_eq!(delete(4).await, Ok(()));
+        assert_eq!(create(2).await, Err(ErrorCode::FailedPrecondition));
+        assert_eq!([create(5).await, delete(4).await], [Ok(()), Ok(())]);
+        assert_eq!(cluster.show_tenant().await.volume_count, 0);
+    });
+}
+
+#[test]
+fn label_that_is_set_again_has_one_entry() {
+    run_cluster(1, async |cluster| {
+        cluster.create_tenant(0, 0).await;
+        cluster.expect_change("a", Change::Create(MIB)).await;
+        for labels in ["state=old", "state=new,team=x", "state=new", "team="] {
+            cluster.expect_change("a", Change::SetLabels(labels)).await;
+        }
+        assert_eq!(cluster.objects.list_objects("labels/").len(), 1);
+        assert_eq!(cluster.list_filtered_names(Some("acme"), Some("state=new"), "a").await, ["a"]);
+        assert!(cluster.list_filtered_names(Some("acme"), Some("state=new"), "b").await.is_empty());
+    });
+}
+
+#[test]
+fn forks_of_one_tenant_share_the_commits_of_its_record() {
+    run_seed(
+        0,
+        8,
+        0,
+        |_| {},
+        async |cluster| {
+            cluster.create_tenant(1000, 0).await;
+            cluster.create_volume("template").await;
+            cluster.expect_change("template", Change::Snapshot("base")).await;
+            // Each server must know all members to choose the same coordinator.
+            cluster.sleep(30.0).await;
+            let cluster = &*cluster;
+            let fork = async |number: usize| {
+                cluster.runtime.sleep(Duration::from_millis(5) * number as u32).await;
+                let start = cluster.runtime.now();
+                cluster
+                    .send_change(number % 8, &format!("v{number}"), Change::Fork("template@base"))
+                    .await
+                    .unwrap();
+                cluster.runtime.now() - start
+            };
+            let mut latencies = join_all((0..1000).map(fork)).await;
+            latencies.sort();
+            let state = snapdisk_catalog::tenants::read_tenant_state(
+                &cluster.runtime,
+                &cluster.store,
+                "acme",
+            );
+            let commit_count = state.await.unwrap().record.version;
+            println!("{commit_count} commits; p50 {:?}, max {:?}", latencies[500], latencies[999]);
+            assert!(commit_count <= 60 && latencies[999] < Duration::from_secs(1));
+            cluster.expect_quota_refusal("next", Change::Fork("template@base")).await;
+
+            // The index of all volumes is not read, whatever its size.
+            for number in 0..20_000 {
+                let key = IndexEntry { name: format!("other-{number}"), volume: VolumeId(number) }
+                    .get_key();
+                cluster.objects.put(&key, Bytes::new(), PutCondition::Always).await.unwrap();
+            }
+            for (tenant, label, prefix, expected_count) in [
+                (Some("acme"), None, "", 1000),
+                (None, Some("state=new"), "", 1000),
+                (None, None, "v9", 111),
+            ] {
+                let start = cluster.runtime.now();
+                let names = cluster.list_filtered_names(tenant, label, prefix).await;
+                let duration = cluster.runtime.now() - start;
+                println!("{} volumes in {duration:?}", names.len());
+                assert!(names.len() == expected_count && duration <= Duration::from_millis(500));
+            }
+        },
+    );
+}
+
+#[test]
+fn lost_record_and_discarded_volume_are_repaired_by_a_count() {
+    run_cluster(1, async |cluster| {
+        cluster.create_tenant(2, 0).await;
+        for name in ["a", "b"] {
+            cluster.expect_change(name, Change::Create(MIB)).await;
+        }
+        cluster.sleep(5.0).await;
+        cluster.damage_object("tenants/acme".to_owned(), Damage::Missing).await;
+        cluster.create_tenant(2, 0).await;
+        cluster.expect_quota_refusal("c", Change::Create(MIB)).await;
+
+        let key = snapdisk_format::keys::get_manifest_key(cluster.read_manifest("b").await.id);
+        cluster.damage_object(key, Damage::Missing).await;
+        cluster.expect_change("b", Change::Delete).await;
+        let request = UpdateTenantRequest { recount: true, ..Default::default() };
+        let update =
+            async |it: Server| it.tenants.update_tenant(RequestId(1), "acme", request).await;
+        assert_eq!(cluster.nodes[0].call(update).await.unwrap().volume_count, 1);
+        cluster.expect_change("c", Change::Create(MIB)).await;
+    });
+}
+
+#[test]
+fn io_counts_survive_moves_crashes_and_deletion() {
+    run_cluster(3, async |cluster| {
+        cluster.create_tenant(0, 0).await;
+        cluster.expect_change("a", Change::Create(MIB)).await;
+        let client =
+            cluster.connect(0, &get_write_back_name(&cluster.read_manifest("a").await)).await;
+        let mut expected = CumulativeIo::default();
+        for target in [1, 0, 2] {
+            for index in 0..10 {
+                client.write(index * 4096, create_block(index + 1)).await.unwrap();
+                client.read(0, 8192).await.unwrap();
+            }
+            client.flush().await.unwrap();
+            (expected.write_count, expected.read_count) =
+                (expected.write_count + 10, expected.read_count + 10);
+            (expected.written_bytes, expected.read_bytes) =
+                (expected.write_count * 4096, expected.read_count * 8192);
+            expected.flush_count += 1;
+            assert_eq!(cluster.show_tenant().await.io, Some(expected));
+            cluster.move_volume("a", 0, target).await;
+        }
+        // No checkpoint follows this read.
+        cluster.sleep(60.0).await;
+        client.read(0, 4096).await.unwrap();
+        (expected.read_count, expected.read_bytes) =
+            (expected.read_count + 1, expected.read_bytes + 4096);
+        cluster.sleep(600.0).await;
+        cluster.kill_node(2);
+        cluster.sleep(10.0).await;
+        assert_eq!(cluster.show_tenant().await.io, Some(expected));
+        cluster.expect_change("a", Change::Delete).await;
+        for _ in 0..2 {
+            let tenant = cluster.show_tenant().await;
+            assert_eq!((tenant.io, tenant.stored_bytes), (Some(expected), Some(0)));
+            cluster.collect_all_garbage().await;
+            cluster.sleep(5.0).await;
+        }
+    });
+}
+
+#[test]
+fn stored_bytes_count_shared_data_once() {
+    run_seed(
+        0,
+        2,
+        0,
+        |_| {},
+        async |cluster| {
+            cluster.create_tenant(0, 0).await;
+            let write_data = async |name: &str| {
+                let client = cluster
+                    .connect(0, &get_write_back_name(&cluster.read_manifest(name).await))
+                    .await;
+                let data: Vec<u8> =
+                    (0..MIB / 2).flat_map(|_| cluster.runtime.random_u64().to_le_bytes()).collect();
+                client.write(0, data.into()).await.unwrap();
+                cluster.expect_change(name, Change::Snapshot("base")).await;
+            };
+            cluster.create_volume("template").await;
+            write_data("template").await;
+            for (name, source) in [("a", "template@base"), ("b", "template@base"), ("c", "a@base")]
+            {
+                cluster.expect_change(name, Change::Fork(source)).await;
+                if name != "c" {
+                    write_data(name).await;
+                }
+            }
+            for deleted_name in [None, Some("a"), Some("template")] {
+                if let Some(name) = deleted_name {
+                    cluster.expect_change(name, Change::Delete).await;
+                }
+                cluster.collect_all_garbage().await;
+                cluster.sleep(10.0).await;
+                let list = async |server: Server| {
+                    server
+                        .usage
+                        .list_usage(&PageRequest::default(), &VolumeFilter::default(), |_| true)
+                        .await
+                };
+                let volumes = cluster.nodes[1].call(list).await.unwrap().items;
+                let total_bytes: u64 = volumes.iter().map(|it| it.stored_bytes).sum();
+                let bucket_bytes = cluster.objects.get_stored_bytes();
+                println!("{total_bytes} of {bucket_bytes} bytes");
+                assert!(total_bytes.abs_diff(bucket_bytes) <= bucket_bytes / 100);
+                let tenant_volumes = volumes.iter().filter(|it| it.tenant.is_some());
+                let expected = tenant_volumes.map(|it| it.stored_bytes).sum();
+                assert_eq!(cluster.show_tenant().await.stored_bytes, Some(expected));
+            }
+        },
+    );
+}
+
+#[test]
+fn busy_volume_of_a_tenant_sends_no_further_put() {
+    run_seed(
+        0,
+        1,
+        0,
+        |_| {},
+        async |cluster| {
+            cluster.create_tenant(0, 0).await;
+            cluster.expect_change("a", Change::Create(VOLUME_BYTES)).await;
+            cluster.create_volume("b").await;
+            let mut put_counts = Vec::new();
+            for name in ["a", "b"] {
+                let client = cluster
+                    .connect(0, &get_write_back_name(&cluster.read_manifest(name).await))
+                    .await;
+                cluster.sleep(5.0).await;
+                let count_puts =
+                    || cluster.nodes[0].requests.get_counts(Operation::Put).request_count;
+                let start_count = count_puts();
+                for index in 0..350 {
+                    client.write(0, create_block(index + 1)).await.unwrap();
+                    client.flush().await.unwrap();
+                    cluster.sleep(1.0).await;
+                }
+                put_counts.push(count_puts() - start_count);
+                cluster.expect_change(name, Change::Delete).await;
+            }
+            println!("PUTs with and without a tenant: {put_counts:?}");
+            assert!(put_counts[0] <= put_counts[1] * 101 / 100);
+        },
+    );
+}
