@@ -36,6 +36,9 @@ const MAX_CONCURRENT_CALL_COUNT: usize = 4;
 /// since servers that fail together are often adjacent in its list.
 const SILENT_SERVERS_PER_HEDGE_DELAY: u32 = 8;
 
+/// A fork takes five to seven round trips, and each duplicate of it stores a draft that is abandoned.
+const FORK_HEDGE_FACTOR: u32 = 4;
+
 /// Exceeds a jumbo frame.
 const ECHO_PADDING_BYTES: usize = 10 << 10;
 
@@ -280,7 +283,8 @@ impl Cluster {
         let mut discoveries = pin!(self.discover_servers());
         loop {
             // A slow call keeps running beside the next one: it may be completing a takeover.
-            let mut delay = self.hedge_delay;
+            let is_fork = matches!(call, Call::AttachFork(_));
+            let mut delay = self.hedge_delay * if is_fork { FORK_HEDGE_FACTOR } else { 1 };
             let mut dialed_address = None;
             if next_index == servers.len() {
                 next_index = 0;
@@ -292,7 +296,8 @@ impl Cluster {
                     continue;
                 }
                 busy_servers.push(address.clone());
-                dialed_address = matches!(call, Call::Locate { .. }).then(|| address.clone());
+                dialed_address =
+                    (is_fork || matches!(call, Call::Locate { .. })).then(|| address.clone());
                 running.push(async move {
                     let on_greeting = || {
                         reached_servers.lock().insert(address.clone());

@@ -170,7 +170,7 @@ fn one_of_several_concurrent_commands_gets_the_name() {
     });
 }
 
-/// The gateway sends its call to another server after 500 ms.
+/// The gateway sends its call to another server after 2 s.
 #[test]
 fn duplicate_calls_create_one_volume() {
     run_cluster(3, async |cluster| {
