@@ -50,7 +50,8 @@ failed. It now counts only throttled requests, and the test passes.
 
 ## Costs and limits
 
-- The 33 s above are optimistic. In 30 seeds on later code, the longest commit exceeded 40 s in 8 and reached 46 s, so that remains a known issue. The worst median was 9.4 s.
+- The 33 s above are optimistic. In 30 seeds on later code, the longest commit exceeded 40 s in 8 and reached 46 s, so that remains a known issue. The worst median was 9.4 s. It exceeded 10 s in one of about 60 later runs,
+  against three of ten without the scheduler, so that remains a known issue too.
 - If a store returns from an outage with twice its latency, clients' reads get half a request in flight on the log's shard, for up to 60 s.
 - `commits_end_soon_after_an_outage_of_slow_shards` still fails. On its shards of 0.93 MB/s, commits take 2 to 3 s even before the outage. The best setting
   settled after 43 to 57 s, against a limit of 45.

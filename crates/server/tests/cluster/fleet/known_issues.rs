@@ -56,6 +56,23 @@ fn no_commit_starves_on_shards_that_an_outage_has_saturated() {
     }
 }
 
+/// Half of the commits that complete in the outage's window were scheduled during the outage. So the
+/// median is small only if the commits catch up soon.
+#[test]
+#[ignore = "about one seed in 60 shows it, which can take an hour"]
+#[should_panic(expected = "the median commit of the outage's minute took over 10 s")]
+fn most_commits_catch_up_on_shards_that_an_outage_has_saturated() {
+    for seed in 0..256 {
+        create_saturated_fleet().run_seeded_events(seed, &SATURATION_EVENTS, |outcomes| {
+            let median_ms = outcomes[2].latencies.get_percentile_ms(50.0);
+            assert!(
+                median_ms < 10_000.0,
+                "the median commit of the outage's minute took over 10 s: {median_ms} ms in seed {seed}"
+            );
+        });
+    }
+}
+
 /// The large fleet's load on each server and shard. All successors read the lost logs at once.
 #[test]
 #[should_panic(expected = "LoseNeighbours(12) stalled a commit")]

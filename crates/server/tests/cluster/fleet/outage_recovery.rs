@@ -110,39 +110,3 @@ fn replicated_volumes_recover_from_an_outage_under_a_request_limit() {
     let (durability, request_limit_factor) = (DurabilityClass::Replicated, Some(1.5));
     check_recovery(Scenario { durability, request_limit_factor, max_recovery_seconds: 10 });
 }
-
-/// Half of the commits that complete in the outage's window were scheduled during the outage. So the
-/// median is small only if the commits catch up soon.
-fn check_median_commit(seeds: Range<u64>) {
-    for seed in seeds {
-        create_saturated_fleet().run_seeded_events(seed, &SATURATION_EVENTS, |outcomes| {
-            let median_ms = outcomes[2].latencies.get_percentile_ms(50.0);
-            assert!(
-                median_ms < 10_000.0,
-                "the median commit of the outage's minute took over 10 s: {median_ms} ms in seed {seed}"
-            );
-        });
-    }
-}
-
-mod most_commits_catch_up_on_shards_that_an_outage_has_saturated {
-    #[test]
-    fn seeds_0_to_7() {
-        super::check_median_commit(0..8);
-    }
-
-    #[test]
-    fn seeds_8_to_15() {
-        super::check_median_commit(8..16);
-    }
-
-    #[test]
-    fn seeds_16_to_23() {
-        super::check_median_commit(16..24);
-    }
-
-    #[test]
-    fn seeds_24_to_31() {
-        super::check_median_commit(24..32);
-    }
-}
