@@ -30,11 +30,13 @@ bytes over the stored size of the 128 MiB, metadata included. Each number is one
 |---|---|---|---|
 | All 128 MiB in sequence | 100 | 7.9, 6.9 | 1.63 |
 | | 500 | | 2.58, 2.70 |
+| | 500, on an idle machine | | 1.16 |
 | 200 dependent reads of 4 to 128 KiB | 100 | 7.0 | 1.34 |
 | | 500 | | 1.45 |
+| | 500, on an idle machine | | 1.40 |
 
 With 100 forks, the reads took 5.4 instead of 5.6 s and 3.5 instead of 3.6 s, and the servers used 8% and 1% more CPU time. The goal was 1.5. One server's readahead
-past the 128 MiB alone accounts for about 1.15. In the sequential runs of 500 forks, the median read took 1 s for lack of processors, which probably started the hedges.
+past the 128 MiB alone accounts for about 1.15. In the busy sequential runs of 500 forks, the median read took 1 s for lack of processors, which probably started the hedges.
 
 ## Limits
 
