@@ -48,6 +48,12 @@ failed. It now counts only throttled requests, and the test passes.
 
 **A compaction's requests** now use the limited retries of other jobs, so `gc` ends if they keep failing for 60 s outside an outage.
 
+## Results on real processes
+
+Three servers with 40 skewed volumes each, a release build, an outage of 30 s, and one run each on a machine with a load average of 28. All reads were correct. Commits and reads
+were normal again 8 s after the outage for `store` volumes, against a goal of 6 s and 11 s before. `replicated` ones were normal at once, and their backlog was stored within 15 s.
+In virtual time, `fleet/outage_recovery.rs` requires 6 s for both classes, and 10 s under a limit of 1.5 times the load's requests.
+
 ## Costs and limits
 
 - The 33 s above are optimistic. In 30 seeds on later code, the longest commit exceeded 40 s in 8 and reached 46 s, so that remains a known issue. The worst median was 9.4 s. It exceeded 10 s in one of about 60 later runs,
