@@ -1,0 +1,115 @@
+/* An incoming gateway takes the attachment over from a running source gateway, while the owner can
+ * be replaced, and a replaced owner keeps running. Any process may stop at any step, and a resume
+ * continues it, so a crash is a process that takes no further step.
+ *
+ * Writes are numbered, and a content is the number of its last write. The model asserts that:
+ * - the incoming gateway starts with every write that the source has acknowledged, and with no other;
+ * - the source has no write acknowledged after the handover;
+ * - each read of the incoming gateway has every write that was acknowledged before it; and
+ * - the source keeps its attachment unless the incoming gateway has received a write.
+ *
+ * scripts/check-models requires that the model has no error, and that each variant has one.
+ *
+ * Variant NO_REPLAY_WAIT:       the handover does not wait for the source's replay
+ * Variant NO_FLUSH:             the handover commits while applied writes are not durable
+ * Variant NO_PAUSE:             the owner applies the source's writes during the commit
+ * Variant UNCONDITIONAL_COMMIT: a replaced owner can commit the handover
+ * Variant READ_BEFORE_REPLAY:   the incoming gateway's reads do not wait for the replay
+ * Variant UNCONFIRMED_READ:     a replaced owner answers the incoming gateway's reads
+ * Variant IGNORE_UNCLEAN_END:   the incoming gateway follows an attachment that was forced to end
+ * Variant IGNORE_OTHER_WRITER:  it follows a clean detach although another client has written since
+ * Variant TAKE_OVER_AT_START:   it takes over without a write, so a cancelled migration fails */
+#define OWNER_COUNT 3
+#define MAX_WRITES 2
+
+mtype = { SOURCE, INCOMING, DETACHED, FORCED };
+
+/* The store. `owner` indexes the arrays below, and its change seals the earlier owner's log. */
+mtype attachment = SOURCE;
+byte owner, durable;
+bit has_other_write;
+
+/* Each owner's memory. */
+mtype known_attachment[OWNER_COUNT] = SOURCE;
+byte applied[OWNER_COUNT];
+bit is_replay_pending[OWNER_COUNT], is_paused[OWNER_COUNT];
+
+byte source_link, acknowledged;
+bit has_incoming_write;
+
+#define is_serving(server) (known_attachment[server] == SOURCE && (!is_paused[server] || NO_PAUSE))
+
+active proctype source() {
+end: do
+  /* An acknowledgement needs no proof of ownership, so a replaced owner can send it. */
+  :: atomic {
+    is_serving(source_link) && applied[source_link] < MAX_WRITES ->
+    applied[source_link]++;
+    if :: applied[source_link] > acknowledged -> acknowledged = applied[source_link] :: else fi;
+    assert(attachment != INCOMING)
+  }
+  :: atomic { source_link != owner && attachment == SOURCE -> source_link = owner }
+  :: atomic {
+    is_replay_pending[source_link] && applied[source_link] >= acknowledged ->
+    is_replay_pending[source_link] = 0
+  }
+  :: atomic {
+    source_link == owner && is_serving(owner) && !is_paused[owner] && !is_replay_pending[owner] ->
+    durable = applied[owner]; attachment = DETACHED; known_attachment[owner] = DETACHED
+  }
+  od
+}
+
+active proctype cluster() {
+end: do
+  :: atomic { durable < applied[owner] -> durable++ }
+  :: atomic {
+    owner < OWNER_COUNT - 1 -> owner++;
+    applied[owner] = durable; known_attachment[owner] = attachment;
+    is_replay_pending[owner] = attachment == SOURCE
+  }
+  :: atomic {
+    attachment == SOURCE && !is_paused[owner] ->
+    attachment = FORCED; known_attachment[owner] = FORCED; is_replay_pending[owner] = 0
+  }
+  :: atomic { attachment == DETACHED && !is_paused[owner] -> has_other_write = 1 }
+  od
+}
+
+active proctype incoming_reader() {
+  byte server, expected, content;
+end: do
+  :: has_incoming_write = 1
+  :: atomic { select (server : 0 .. owner); expected = acknowledged }
+end_lookup:
+     atomic {
+       is_serving(server) && (!is_replay_pending[server] || READ_BEFORE_REPLAY) ->
+       content = applied[server]
+     }
+     atomic {
+       if :: server == owner || UNCONFIRMED_READ -> assert(content >= expected) :: else fi;
+       server = 0; expected = 0; content = 0
+     }
+  od
+}
+
+/* Each owner can receive a copy of the call, at any later time. */
+active [OWNER_COUNT] proctype handover() {
+  byte server = _pid - 3;
+end_call:
+  atomic {
+    server <= owner && (has_incoming_write || attachment != SOURCE || TAKE_OVER_AT_START) &&
+    (known_attachment[server] == SOURCE && (!is_replay_pending[server] || NO_REPLAY_WAIT) &&
+       (applied[server] <= durable || NO_FLUSH) ||
+     known_attachment[server] == DETACHED && (!has_other_write || IGNORE_OTHER_WRITER) ||
+     known_attachment[server] == FORCED && IGNORE_UNCLEAN_END) ->
+    is_paused[server] = 1
+  }
+end_commit:
+  atomic {
+    server == owner || UNCONDITIONAL_COMMIT ->
+    assert(durable >= acknowledged && !has_other_write);
+    assert(has_incoming_write || attachment != SOURCE);
+    attachment = INCOMING; known_attachment[server] = INCOMING; is_paused[server] = 0
+  }
+}
