@@ -58,6 +58,20 @@ pub struct AttachmentInfo {
     pub holder: String,
     /// The gateway has yet to resend its writes after a failover.
     pub is_replay_pending: bool,
+    /// Present only in the response that shows one volume, and null if the owner does not answer.
+    #[serde(default)]
+    pub gateway: Option<GatewayContact>,
+}
+
+/// The contact of a volume's owner with the gateway of its attachment.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct GatewayContact {
+    /// The owner closes the connection of a gateway that has been silent for 10 s.
+    pub is_connected: bool,
+    /// The gateway's last message; it sends one every 2 s. Null if the current owner has had none.
+    pub last_contact_unix_seconds: Option<u64>,
+    /// The connected gateways that wait to take the attachment over.
+    pub incoming_count: u64,
 }
 
 /// One entry of the list of volumes.

@@ -32,6 +32,8 @@ pub enum Feature {
     AttachedForks,
     /// Tenants, labels and [`crate::manifest::Manifest::io_totals`].
     Tenants,
+    /// The calls of an incoming gateway, and a change of the attachment without a checkpoint.
+    Handover,
 }
 
 /// A request needs a [`Feature`] whose format version the cluster has not activated.
@@ -78,6 +80,7 @@ impl Feature {
             Self::PeerConfirmation => 4,
             Self::AttachedForks => 4,
             Self::Tenants => 4,
+            Self::Handover => 4,
         }
     }
 }

@@ -3,6 +3,7 @@
 mod accounting;
 mod attachment;
 mod generation;
+mod handover;
 mod invariants;
 mod maintenance;
 mod owner;
@@ -21,6 +22,7 @@ pub use self::accounting::{IoTotals, Label};
 pub use self::attachment::{
     Attachment, CommandDigest, EndpointId, GatewayPosition, LatestAttachment, WriteHash,
 };
+pub use self::handover::{CleanEnds, HandoverSource};
 pub use self::invariants::InvariantViolation;
 pub use self::maintenance::{CollectionRecord, CompactionBound};
 pub use self::owner::{ClientConnection, Incarnation, ReplaySource};
@@ -93,6 +95,8 @@ pub struct Manifest {
     pub gateway_token: Option<ExportToken>,
     #[serde(default)]
     pub latest_attachment: Option<LatestAttachment>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub clean_ends: CleanEnds,
     /// The plain connections that may have been open when the last owner stopped serving.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub connections: Vec<ClientConnection>,
@@ -196,6 +200,7 @@ impl Manifest {
             attachment: None,
             gateway_token: None,
             latest_attachment: None,
+            clean_ends: CleanEnds::default(),
             connections: Vec::new(),
             is_epoch_complete: false,
             confirming_log: None,

@@ -110,6 +110,15 @@ impl Cluster {
         servers.filter(|address| seen.insert(address)).cloned().collect()
     }
 
+    /// Returns `first_address`, and then every other known server.
+    pub fn list_servers_from(&self, first_address: Option<&str>) -> Vec<String> {
+        first_address
+            .map(str::to_owned)
+            .into_iter()
+            .chain(self.list_servers(first_address))
+            .collect()
+    }
+
     /// Yields the result of each discovery, the first after a delay.
     fn discover_servers(&self) -> impl Stream<Item = Vec<String>> + Send {
         futures::stream::unfold(DISCOVERY_BACKOFF, move |mut backoff| async move {

@@ -32,6 +32,8 @@ pub trait HoldRegistry: Debug + Send + Sync {
 /// A host's record of the last attachment of each volume, which outlives that attachment.
 pub trait AttachmentHistory: Debug + Send + Sync {
     fn find_last_attachment(&self, volume: VolumeId) -> Option<LastAttachment>;
+    /// Records that a resumed gateway has completed the detach of `attachment`.
+    fn record_resumed_detach(&self, volume: VolumeId, attachment: AttachmentId);
 }
 
 #[derive(Clone, Debug)]
@@ -54,6 +56,8 @@ pub struct GatewayConfig {
     pub is_attachment_requested: Arc<AtomicBool>,
     /// Ends an existing attachment instead of failing.
     pub is_forced: bool,
+    /// Starts beside an existing attachment, and takes it over at the first write or at its detach.
+    pub is_incoming: bool,
     /// Attachments of this host whose gateways are dead. They are replaced without `is_forced`.
     pub dead_attachments: Vec<AttachmentId>,
     /// Without it, only an operator releases the hold of a snapshot's gateway that has died.
@@ -101,6 +105,7 @@ impl GatewayConfig {
             attachment: None,
             is_attachment_requested: Arc::default(),
             is_forced: false,
+            is_incoming: false,
             dead_attachments: Vec::new(),
             hold_registry: None,
             history: None,
@@ -118,6 +123,8 @@ impl GatewayConfig {
     pub(crate) fn validate(&self) -> Result<(), GatewayError> {
         let problem = if self.servers.is_empty() {
             "servers is empty: give the NBD address of at least one server"
+        } else if self.is_incoming && self.is_forced {
+            "an incoming attachment cannot be forced"
         } else if self.write_buffer_bytes < 4096 {
             "the write buffer must be at least 4 KiB"
         } else if self.stall_timeout < Duration::from_secs(1) {

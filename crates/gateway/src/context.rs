@@ -2,6 +2,9 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
+use snapdisk_block::Completion;
+use snapdisk_format::manifest::HandoverSource;
 use snapdisk_protocol::gateway::Export;
 use snapdisk_runtime::Runtime;
 
@@ -19,9 +22,32 @@ pub(crate) struct Context<C> {
     /// `None` for a volume.
     pub hold: Option<HoldState>,
     pub device: Arc<QueuedDevice<C>>,
+    /// `Some` while this gateway is incoming.
+    pub handover_source: Mutex<Option<HandoverSource>>,
+}
+
+impl<C: Completion> Context<C> {
+    pub fn set_handover_source(&self, source: Option<HandoverSource>) {
+        *self.handover_source.lock() = source;
+        self.device.set_incoming(source.is_some());
+    }
 }
 
 impl<C> Context<C> {
+    pub fn get_handover_source(&self) -> Option<HandoverSource> {
+        *self.handover_source.lock()
+    }
+
+    /// Returns the export that the cluster knows, which is the source's while this gateway is incoming.
+    pub fn get_current_export(&self) -> Export {
+        match (self.export, self.get_handover_source()) {
+            (Export::Volume { volume, .. }, Some(HandoverSource { attachment, .. })) => {
+                Export::Volume { volume, attachment }
+            }
+            (export, _) => export,
+        }
+    }
+
     pub fn create_stall_error(&self) -> GatewayError {
         let timeout = self.config.stall_timeout;
         GatewayError::Stalled { timeout, last_error: self.cluster.get_last_error() }

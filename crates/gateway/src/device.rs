@@ -11,6 +11,7 @@ use snapdisk_block::{
     BlockDevice, Completion, DeviceInfo, MAX_DATA_RANGES_QUERY_BYTES, MemoryAccount, Query,
     QueryKind, Write, WriteBuffer, WriteSubmission,
 };
+use snapdisk_format::manifest::GatewayPosition;
 use snapdisk_protocol::gateway::{Command, FrameWriter, Opened, Progress, QueryId};
 use snapdisk_runtime::{Runtime, Watch};
 
@@ -180,13 +181,17 @@ impl<C: Completion> QueuedDevice<C> {
         self.queue.wait_until(|queue| queue.get_first_unrecorded_number().is_none()).await;
     }
 
-    /// Refuses new requests, makes all writes durable and ends the attachment.
+    /// Refuses new requests, makes all writes durable and ends the attachment, unless a handover has
+    /// done so. An incoming gateway without a write leaves the source's attachment as it is.
     pub async fn detach(&self) -> Result<(), GatewayError> {
         self.start_failing_requests(RequestQueue::close);
-        self.wait_until_ended().await
+        match self.wait_until_ended().await {
+            Err(GatewayError::HandedOver) => Ok(()),
+            result => result,
+        }
     }
 
-    /// Reports whether the owner has answered this gateway's detach. After another successful
+    /// Reports whether the attachment has ended with exactly this gateway's writes. After another successful
     /// [`Self::detach`], a clone of the gateway may have written to the volume and detached it.
     pub fn is_detach_confirmed(&self) -> bool {
         self.status.lock().is_detach_confirmed
@@ -221,6 +226,26 @@ impl<C: Completion> QueuedDevice<C> {
     pub(crate) fn confirm_sent_detach(&self) {
         let is_detach_sent = self.queue.lock().is_detach_sent();
         self.status.lock().is_detach_confirmed = is_detach_sent;
+    }
+
+    /// Call it if the manifest records a clean detach of this attachment at `end`.
+    pub(crate) fn confirm_recorded_detach(&self, end: GatewayPosition) {
+        let is_own_detach = self.is_drained() && self.queue.lock().is_complete_history(end);
+        self.status.lock().is_detach_confirmed = is_own_detach;
+    }
+
+    /// See [`RequestQueue::complete_handover`].
+    pub(crate) fn complete_handover(&self, end: GatewayPosition) -> bool {
+        self.queue.update(|queue| queue.complete_handover(end))
+    }
+
+    pub(crate) fn set_incoming(&self, is_incoming: bool) {
+        self.queue.update(|queue| queue.is_incoming = is_incoming);
+    }
+
+    /// Returns at once if an earlier process of the attachment has received a write.
+    pub(crate) async fn wait_for_first_write(&self) {
+        self.queue.wait_until(|queue| queue.get_last_write_number() > 0).await
     }
 
     /// Waits for the next command, and returns it with its payload. Cancel-safe.

@@ -17,6 +17,9 @@ pub enum GatewayError {
     Stalled { timeout: Duration, last_error: String },
     #[error("the attachment was ended by a forced attach, a detach, a deletion or its expiry")]
     AttachmentEnded,
+    /// The volume has every write that has completed.
+    #[error("the attachment was handed over to an incoming gateway")]
+    HandedOver,
     #[error("the attached snapshot {0} has been deleted, and another one has its name")]
     SnapshotNameReused(String),
     #[error("the volume has writes only up to number {applied}, but {durable} were durable")]
@@ -43,6 +46,7 @@ impl GatewayError {
         matches!(
             self,
             Self::AttachmentEnded
+                | Self::HandedOver
                 | Self::SnapshotNameReused(_)
                 | Self::WritesLost { .. }
                 | Self::InvalidProgress { .. }

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use snapdisk_block::Completion;
 use snapdisk_format::AttachmentId;
 use snapdisk_format::export::{compute_snapshot_token, compute_volume_token};
-use snapdisk_format::manifest::{Incarnation, SectorSizeRecord};
+use snapdisk_format::manifest::{HandoverSource, Incarnation, SectorSizeRecord};
 use snapdisk_protocol::gateway::{
     AttachForkRequest, AttachRequest, Attached, Call, Export, Forked, Refusal, Resolved,
 };
@@ -93,6 +93,11 @@ impl<C: Completion + Send + 'static> Gateway<C> {
                 servers: Vec::new(),
                 cluster_log: None,
                 confirmed_hold: None,
+                handover_source: attached.source.map(|attachment| HandoverSource {
+                    attachment,
+                    gateway_token: attached.gateway_token,
+                    is_single_writer: attached.is_single_writer,
+                }),
             };
             Ok::<_, GatewayError>((state, attached.owner))
         };
@@ -113,12 +118,30 @@ impl<C: Completion + Send + 'static> Gateway<C> {
             Some(_) => deadline.max(runtime.now() + config.call_timeout * 2),
             None => deadline,
         };
-        let context =
-            Arc::new(Context { runtime: runtime.clone(), config, cluster, export, hold, device });
+        let (handover_source, context_runtime) = (Default::default(), runtime.clone());
+        let context = Arc::new(Context {
+            runtime: context_runtime,
+            config,
+            cluster,
+            export,
+            hold,
+            device,
+            handover_source,
+        });
+        // The previous process records a detach only after it has taken the attachment over.
+        context.set_handover_source(
+            initial_state.handover_source.filter(|_| !context.device.is_drained()),
+        );
         let _supervisor = runtime.spawn(supervisor::supervise_links(context.clone(), owner));
         let wait_until_ready = async {
             if context.device.is_drained() {
                 context.device.wait_until_ended().await?;
+                if let (Some(history), Export::Volume { volume, attachment }) =
+                    (&context.config.history, export)
+                    && context.device.is_detach_confirmed()
+                {
+                    history.record_resumed_detach(volume, attachment);
+                }
                 return Err(GatewayError::AttachmentEnded);
             }
             // Otherwise a read could return a write that the next failover replaces by an empty one.
@@ -137,7 +160,14 @@ impl<C: Completion + Send + 'static> Gateway<C> {
         let cluster = &self.context.cluster;
         let (servers, cluster_log) = (cluster.list_servers(None), cluster.get_cluster_log());
         let confirmed_hold = self.context.hold.as_ref().and_then(HoldState::get_confirmed_id);
-        ResumeState { servers, cluster_log, confirmed_hold, ..self.initial_state.clone() }
+        let handover_source = self.context.get_handover_source();
+        ResumeState {
+            servers,
+            cluster_log,
+            confirmed_hold,
+            handover_source,
+            ..self.initial_state.clone()
+        }
     }
 
     /// Returns once a server has accepted a new connection and has read the store, as a resume needs.
@@ -167,7 +197,9 @@ impl<C: Completion + Send + 'static> Gateway<C> {
     /// Asks the volume's owner to accept `record`, which it refuses if partitions could move. Does
     /// nothing for a snapshot.
     pub async fn record_sector_size(&self, record: SectorSizeRecord) -> Result<(), GatewayError> {
-        let Export::Volume { volume, attachment } = self.context.export else { return Ok(()) };
+        let Export::Volume { volume, attachment } = self.context.get_current_export() else {
+            return Ok(());
+        };
         self.call_cluster(&Call::RecordSectorSize { volume, attachment, record }).await
     }
 
@@ -290,8 +322,10 @@ async fn try_create_attachment(
     attachment: Option<AttachmentId>,
 ) -> Result<(Export, Attached), Refusal> {
     let attachment = attachment.unwrap_or_else(|| AttachmentId(runtime.random_u64()));
-    let Forked { resolved: Resolved { volume, token, snapshot, servers, .. }, attached } =
-        resolve_or_fork(runtime, cluster, config, attachment).await?;
+    let Forked {
+        resolved: Resolved { volume, token, snapshot, servers, supports_handover, .. },
+        attached,
+    } = resolve_or_fork(runtime, cluster, config, attachment).await?;
     cluster.learn_servers(servers);
     if let Some(attached) = attached {
         return Ok((Export::Volume { volume, attachment }, attached));
@@ -308,7 +342,15 @@ async fn try_create_attachment(
                 name_salt: 0,
                 is_single_writer: false,
                 sector_size: None,
+                source: None,
             },
+        ));
+    }
+    if config.is_incoming && !supports_handover {
+        return Err(Refusal::Rejected(
+            "--incoming needs format version 4, which the cluster has not activated; `snapdisk status` \
+             names the servers to upgrade"
+                .to_owned(),
         ));
     }
     let (holder, is_forced) = (config.holder.clone(), config.is_forced);
@@ -322,6 +364,7 @@ async fn try_create_attachment(
         is_forced,
         dead_attachments: config.dead_attachments.clone(),
         supports_single_writer: true,
+        is_incoming: config.is_incoming,
         last_attachment: config.history.as_ref().and_then(|it| it.find_last_attachment(volume)),
     });
     config.is_attachment_requested.store(true, Ordering::Relaxed);

@@ -16,6 +16,7 @@ mod context;
 mod device;
 mod error;
 mod gateway;
+mod handover;
 mod link;
 mod liveness;
 mod queue;

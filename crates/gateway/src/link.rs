@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use snapdisk_block::{BlockError, BlockResult, Completion, Output, Query, QueryKind};
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_protocol::gateway::{
-    Answer, Call, Command, Event, FrameReader, FrameWriter, GATEWAY_HEARTBEAT_INTERVAL, Opened,
-    Refusal,
+    Answer, Call, Command, Event, Export, FrameReader, FrameWriter, GATEWAY_HEARTBEAT_INTERVAL,
+    Opened, Refusal,
 };
 use snapdisk_runtime::{BatchLimiter, Runtime};
 
@@ -55,9 +55,15 @@ async fn try_run_link(
         Some(hold) => hold.open_link(cluster, config, owner).await?,
         None => None,
     };
+    let call = match (*export, context.get_handover_source()) {
+        (Export::Volume { volume, .. }, Some(source)) => {
+            Call::OpenIncoming { volume, source: source.attachment }
+        }
+        _ => Call::Open(*export),
+    };
     let (opened, connection) = match held_link {
         Some(link) => link,
-        None => cluster.call_server::<Opened>(owner, &Call::Open(*export)).await?,
+        None => cluster.call_server::<Opened>(owner, &call).await?,
     };
     let replayed_write_count = context.device.start_link(&opened)?;
     if replayed_write_count > 0 {

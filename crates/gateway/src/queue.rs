@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use snapdisk_block::{BlockError, Completion, Output, Query, QueryKind, Write, WriteKind};
-use snapdisk_format::manifest::WriteHash;
+use snapdisk_format::manifest::{GatewayPosition, WriteHash};
 use snapdisk_protocol::gateway::{Command, Progress, QueryId};
 
 use crate::error::GatewayError;
@@ -118,6 +118,10 @@ pub(crate) struct RequestQueue<C> {
     /// When the detach began. From then on, and after a failure, new requests fail.
     closed_at: Option<Tick>,
     ring: Option<WriteRing>,
+    /// The gateway has yet to take the attachment over, so a link carries only queries.
+    pub is_incoming: bool,
+    /// Every completed write is durable, so a flush still succeeds after the attachment's end.
+    is_handed_over: bool,
 }
 
 impl<C: Completion> RequestQueue<C> {
@@ -145,6 +149,8 @@ impl<C: Completion> RequestQueue<C> {
             buffer_full_since: None,
             closed_at: None,
             ring: None,
+            is_incoming: false,
+            is_handed_over: false,
         }
     }
 
@@ -234,6 +240,9 @@ impl<C: Completion> RequestQueue<C> {
     }
 
     pub fn push_flush(&mut self, completion: C) {
+        if self.is_handed_over {
+            return completion.complete(Ok(Output::Done));
+        }
         if self.closed_at.is_some() {
             return completion.complete(Err(BlockError::Io));
         }
@@ -263,6 +272,23 @@ impl<C: Completion> RequestQueue<C> {
 
     pub fn is_detach_sent(&self) -> bool {
         self.cursor.is_detach_sent
+    }
+
+    /// Reports whether an attachment that has ended at `end` has all completed writes of this gateway,
+    /// and no write of a clone.
+    pub fn is_complete_history(&self, end: GatewayPosition) -> bool {
+        end.write_number >= self.applied_number
+            && self.chain.verify_history(end.write_number, end.write_hash).is_ok()
+    }
+
+    /// Completes the requests that a handover at `end` has saved. Returns false if this gateway is a
+    /// clone of its source.
+    pub fn complete_handover(&mut self, end: GatewayPosition) -> bool {
+        let progress =
+            Progress { applied: end.write_number, durable: end.write_number, size_bytes: 0 };
+        self.is_handed_over =
+            self.is_complete_history(end) && self.apply_progress(&progress).is_ok();
+        self.is_handed_over
     }
 
     /// Fails every queued and future request. No link may be used afterwards.
@@ -321,6 +347,8 @@ impl<C: Completion> RequestQueue<C> {
             }
             self.cursor.next_query = id + 1;
             Command::Query { id, query: pending.query }
+        } else if self.is_incoming {
+            return None;
         } else if let Some(RetainedWrite { write, record, .. }) =
             self.writes.get((self.cursor.write_number - self.durable) as usize)
         {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use snapdisk_format::manifest::Incarnation;
+use snapdisk_format::manifest::{HandoverSource, Incarnation};
 use snapdisk_format::{AttachmentId, LogId};
 use snapdisk_protocol::gateway::{Call, Export, Resolved};
 use snapdisk_runtime::{Network, Runtime};
@@ -15,8 +15,8 @@ use crate::error::GatewayError;
 /// Keeps the list of servers from growing with each resume.
 const MAX_SAVED_SERVER_COUNT: usize = 64;
 
-/// Only `servers`, `cluster_log` and `confirmed_hold` change during an attachment, and older values
-/// stay valid.
+/// Only `servers`, `cluster_log`, `confirmed_hold` and `handover_source` change during an attachment,
+/// and older values stay valid.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResumeState {
     pub export: Export,
@@ -31,6 +31,9 @@ pub struct ResumeState {
     /// Keeps a snapshot that is deleted before the next process has stored its own hold.
     #[serde(default)]
     pub(crate) confirmed_hold: Option<AttachmentId>,
+    /// `Some` if the gateway may still be incoming.
+    #[serde(default)]
+    pub handover_source: Option<HandoverSource>,
 }
 
 /// Whether a command names the volume and the cluster of a [`ResumeState`].

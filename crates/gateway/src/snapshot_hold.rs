@@ -130,7 +130,7 @@ impl HoldState {
             }
         }
         let call = Call::StoreHold { hold, holder: config.holder.clone() };
-        let servers = list_servers_from(cluster, Some(&link.server_address));
+        let servers = cluster.list_servers_from(Some(&link.server_address));
         let result = cluster.call_any_server(&servers, &call).await;
         match &result {
             Ok(()) => self.holds.lock().current = hold,
@@ -158,21 +158,13 @@ impl HoldState {
     }
 }
 
-fn list_servers_from(cluster: &Cluster, first_address: Option<&str>) -> Vec<String> {
-    first_address
-        .map(str::to_owned)
-        .into_iter()
-        .chain(cluster.list_servers(first_address))
-        .collect()
-}
-
 async fn release_hold(
     cluster: &Cluster,
     config: &GatewayConfig,
     hold: SnapshotHold,
     server_address: Option<&str>,
 ) {
-    let (servers, call) = (list_servers_from(cluster, server_address), Call::ReleaseHold(hold));
+    let (servers, call) = (cluster.list_servers_from(server_address), Call::ReleaseHold(hold));
     match (cluster.call_any_server(&servers, &call).await, &config.hold_registry) {
         (Ok(()), Some(registry)) => registry.remove_hold(hold),
         (Ok(()), None) => {}

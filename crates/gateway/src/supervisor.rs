@@ -12,6 +12,7 @@ use snapdisk_runtime::Instant;
 use crate::cluster::{RETRY_BACKOFF, take_retry_delay};
 use crate::context::Context;
 use crate::error::GatewayError;
+use crate::handover::{classify_attachment_end, take_over_attachment};
 use crate::link::{self, LinkError};
 use crate::liveness::Liveness;
 
@@ -28,10 +29,7 @@ pub(crate) async fn supervise_links(
 ) {
     let outcome = tokio::select! {
         biased;
-        error = follow_owner(&context, owner) => match error {
-            GatewayError::AttachmentEnded if context.device.is_drained() => Ok(()),
-            error => Err(error),
-        },
+        outcome = serve_attachment(&context, owner) => outcome,
         () = context.device.wait_for_stall() => Err(context.create_stall_error()),
         () = wait_for_snapshot_detach(&context) => Ok(()),
     };
@@ -48,6 +46,33 @@ pub(crate) async fn supervise_links(
     context.device.end_attachment(outcome);
 }
 
+async fn serve_attachment(
+    context: &Context<impl Completion + Send + 'static>,
+    mut owner: Incarnation,
+) -> Result<(), GatewayError> {
+    if let Some(source) = context.get_handover_source() {
+        tokio::select! {
+            biased;
+            () = context.device.wait_for_first_write() => {}
+            () = context.device.wait_until_drained() => return Ok(()),
+            error = follow_owner(context, &mut owner) => match error {
+                // The source's attachment has ended. The owner decides whether this one may follow.
+                GatewayError::AttachmentEnded => {}
+                error => return Err(error),
+            },
+        }
+        match take_over_attachment(context, source, &owner).await {
+            Ok(current_owner) => owner = current_owner,
+            Err(GatewayError::AttachmentEnded) => return classify_attachment_end(context).await,
+            Err(error) => return Err(error),
+        }
+    }
+    match follow_owner(context, &mut owner).await {
+        GatewayError::AttachmentEnded => classify_attachment_end(context).await,
+        error => Err(error),
+    }
+}
+
 /// A snapshot has no owner, so its detach needs no link.
 async fn wait_for_snapshot_detach(context: &Context<impl Completion>) {
     let Some(hold) = &context.hold else { return std::future::pending().await };
@@ -60,9 +85,10 @@ async fn wait_for_snapshot_detach(context: &Context<impl Completion>) {
 
 async fn follow_owner(
     context: &Context<impl Completion + Send + 'static>,
-    mut owner: Incarnation,
+    owner: &mut Incarnation,
 ) -> GatewayError {
-    let Context { runtime, cluster, config, export, .. } = context;
+    let Context { runtime, cluster, config, .. } = context;
+    let export = context.get_current_export();
     let mut backoff = RETRY_BACKOFF;
     // Since when the cluster has confirmed an owner that this gateway cannot open a link to.
     let mut unreachable_since = None;
@@ -72,8 +98,8 @@ async fn follow_owner(
         let query_id = context.device.get_first_query_id();
         let result = tokio::select! {
             biased;
-            error = link::run_link(context, &owner, &liveness) => Err(error),
-            result = replace_unresponsive_owner(context, &owner, &liveness) => result.map_err(LinkError::Ended),
+            error = link::run_link(context, owner, &liveness) => Err(error),
+            result = replace_unresponsive_owner(context, owner, &liveness) => result.map_err(LinkError::Ended),
         };
         // A path that drops only large packets delivers heartbeats until the server closes the link.
         let is_write_blocked = matches!(result, Err(LinkError::Io(_)))
@@ -116,21 +142,21 @@ async fn follow_owner(
         let is_unreachable = unreachable_since.take_if(is_overdue).is_some() || is_write_blocked;
         let result = match (located, is_unreachable) {
             (Some(located), false) => Ok(located),
-            (_, true) => relocate_volume(context, &owner).await,
+            (_, true) => relocate_volume(context, owner).await,
             (None, false) => {
                 // A dead server refuses at once, and a live one knows where it moved the volume.
                 servers.insert(0, owner.address.clone());
-                cluster.locate_owner(&servers, *export, &owner).await
+                cluster.locate_owner(&servers, export, owner).await
             }
         };
         match result {
-            Ok(next) if next == owner => {
+            Ok(next) if next == *owner => {
                 unreachable_since.get_or_insert(runtime.now());
                 if has_failed_early {
                     runtime.sleep(take_retry_delay(&mut backoff, runtime)).await;
                 }
             }
-            Ok(next) => (owner, unreachable_since, backoff) = (next, None, RETRY_BACKOFF),
+            Ok(next) => (*owner, unreachable_since, backoff) = (next, None, RETRY_BACKOFF),
             Err(refusal) => return refusal.into(),
         }
     }
@@ -144,7 +170,7 @@ async fn relocate_volume(
     context.runtime.mark_coverage("gateway_relocated_volume");
     let mut servers = context.cluster.list_servers(Some(&owner.address));
     servers.push(owner.address.clone());
-    let call = Call::Relocate { export: context.export, unreachable: owner.log };
+    let call = Call::Relocate { export: context.get_current_export(), unreachable: owner.log };
     context.cluster.call_any_server(&servers, &call).await
 }
 

@@ -167,7 +167,13 @@ impl Attachment<'_> {
         let gateway = frontend.get_gateway().clone();
         tokio::select! {
             biased;
-            _ = gateway.wait_until_failed() => State::Detaching(frontend, Ok(())),
+            error = gateway.wait_until_failed() => match error {
+                GatewayError::HandedOver => {
+                    tracing::info!("{error}");
+                    stop_frontend(frontend).await
+                }
+                _ => State::Detaching(frontend, Ok(())),
+            },
             () = self.supervisor.wait_for_stop_request() => stop_frontend(frontend).await,
             request = self.saved.wait_for_reload(&gateway, self.supervisor) => {
                 State::Reloading(frontend, request)

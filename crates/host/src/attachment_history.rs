@@ -9,7 +9,7 @@ use std::io;
 use std::path::PathBuf;
 
 use snapdisk_attach::{AttachmentHistory, NbdGateway};
-use snapdisk_format::VolumeId;
+use snapdisk_format::{AttachmentId, VolumeId};
 use snapdisk_protocol::gateway::{Export, LastAttachment};
 
 use crate::json_file::{read_json_file, write_durably};
@@ -24,13 +24,25 @@ impl AttachmentHistory for HistoryDirectory {
     fn find_last_attachment(&self, volume: VolumeId) -> Option<LastAttachment> {
         read_json_file(&self.get_entry_path(volume))
     }
+
+    fn record_resumed_detach(&self, volume: VolumeId, id: AttachmentId) {
+        if self.find_last_attachment(volume).is_some_and(|last| last.id == id) {
+            self.record_entry(volume, LastAttachment { id, is_detached: true });
+        }
+    }
 }
 
 impl HistoryDirectory {
     /// Call it before a client can connect to `gateway`, and again after its detach.
     pub fn record_attachment(&self, gateway: &NbdGateway) {
         let Export::Volume { volume, attachment: id } = gateway.get_export() else { return };
-        let entry = LastAttachment { id, is_detached: gateway.is_detach_confirmed() };
+        self.record_entry(
+            volume,
+            LastAttachment { id, is_detached: gateway.is_detach_confirmed() },
+        );
+    }
+
+    fn record_entry(&self, volume: VolumeId, entry: LastAttachment) {
         if let Err(error) = self.save_entry(volume, entry) {
             tracing::warn!(%error, %volume, "cannot record the attachment in {}", self.0.display());
         }
@@ -69,8 +81,6 @@ impl HistoryDirectory {
 
 #[cfg(test)]
 mod tests {
-    use snapdisk_format::AttachmentId;
-
     use super::*;
 
     #[test]

@@ -125,7 +125,9 @@ impl RecordDirectory {
             let path = path.display();
             tracing::warn!(%error, "cannot write {path}, so attaching after a reboot needs --force");
         }
-        for earlier in self.list_records() {
+        // The source of an incoming gateway may be on this host, and may keep its attachment.
+        let source = gateway.get_resume_state().handover_source.map(|source| source.attachment);
+        for earlier in self.list_records().into_iter().filter(|it| Some(it.attachment) != source) {
             if earlier.volume == record.volume && earlier.attachment != record.attachment {
                 self.forget_attachment(earlier.attachment);
             }

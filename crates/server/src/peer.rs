@@ -15,7 +15,7 @@ use snapdisk_protocol::encode_message;
 use crate::connection::{ConfirmConnection, ForwardedClients, ReadClock};
 use crate::cumulative_usage::{GetIoTotals, MeasureVolumes, UsageReporter};
 use crate::edit_router::{CompactVolume, EditRouter, EditVolume, IsSnapshotOpen};
-use crate::gateway::{AttachVolume, RecordSectorSize};
+use crate::gateway::{AttachVolume, GetGatewayContact, HandOverAttachment, RecordSectorSize};
 use crate::listing::{SummarizeVolumes, VolumeLister};
 use crate::loss_source::GetLastWriteLoss;
 use crate::maintenance::{ChangeReporter, JobRunner, ReportChanges, RunJob};
@@ -101,6 +101,7 @@ define_requests! {
         FindOpenConnections,
         GetCredentialName => forwarded_clients,
         GetIoTotals => usage_reporter,
+        GetGatewayContact => cluster,
         GetStatus,
         ImportHistory,
         IsSnapshotOpen => edit_router,
@@ -127,6 +128,7 @@ define_requests! {
         AttachVolume => cluster,
         ConfirmOwnership,
         DetachVolume,
+        HandOverAttachment => cluster,
         MoveVolume,
         RecordSectorSize => cluster,
         CompactVolume => edit_router,

@@ -58,6 +58,9 @@ pub struct Arguments {
     /// End the volume's current attachment, whose unflushed writes may be lost, unless it can be resumed
     #[arg(long)]
     force: bool,
+    /// For a live migration: become ready while the volume's current attachment still runs, and take it over cleanly at the first write
+    #[arg(long, conflicts_with_all = ["force", "ephemeral", "fork_of"])]
+    incoming: bool,
     #[command(flatten)]
     gateway: GatewayOptions,
     /// Do not wait for a proxy's close before a write replaces another connection's data; unsafe
@@ -89,6 +92,7 @@ impl Arguments {
             overlay_directory: self.overlay_dir.clone(),
             socket: self.socket.clone(),
             is_forced: self.force,
+            is_incoming: self.incoming,
             skip_overwrite_waits: self.skip_overwrite_waits,
             is_resumable: !self.no_resume,
             ..self.gateway.to_attach_options(

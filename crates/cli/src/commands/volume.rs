@@ -11,7 +11,7 @@ use serde_json::json;
 use snapdisk_api::client::Client;
 use snapdisk_api::{
     CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest, DurabilityClass, ErrorCode,
-    ForkVolumeRequest, MoveVolumeRequest, ResetExportRequest, ResizeVolumeRequest,
+    ForkVolumeRequest, GatewayContact, MoveVolumeRequest, ResetExportRequest, ResizeVolumeRequest,
     RestoreVolumeRequest, TokenCondition, VolumeFilter, VolumeInfo, VolumeSummary, format_labels,
 };
 use snapdisk_format::manifest::SectorSize;
@@ -289,6 +289,18 @@ fn format_summary(volume: &VolumeSummary) -> [String; 8] {
     ]
 }
 
+fn format_gateway_contact(contact: Option<&GatewayContact>) -> String {
+    let Some(contact) = contact else { return "unknown".to_owned() };
+    let mut text = if contact.is_connected { "connected" } else { "not connected" }.to_owned();
+    text.extend(
+        contact.last_contact_unix_seconds.map(|it| format!(", last contact {}", format_time(it))),
+    );
+    if contact.incoming_count > 0 {
+        text += &format!(", {} incoming", contact.incoming_count);
+    }
+    text
+}
+
 fn format_volume(volume: &VolumeInfo) -> String {
     let mut fields = vec![
         ("Name", volume.name.clone()),
@@ -309,6 +321,7 @@ fn format_volume(volume: &VolumeInfo) -> String {
     if let Some(attachment) = &volume.attachment {
         let state = if attachment.is_replay_pending { " (replay pending)" } else { "" };
         fields.push(("Attached by", format!("{}{state}", attachment.holder.escape_debug())));
+        fields.push(("Gateway", format_gateway_contact(attachment.gateway.as_ref())));
     }
     if let Some(space) = &volume.space {
         let [referenced, inherited, stored] =

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 pub use cluster::{Cluster, ClusterOptions, ServerProcess};
-pub use guest::{Guest, ScriptOutput, enter_network_namespace};
+pub use guest::{Guest, ScriptOutput, create_qemu_command, enter_network_namespace};
 pub use load::{VolumeLoad, connect_nbd};
 pub use ports::PortRange;
 pub use process::{CommandOutput, Process, create_snapdisk_command, run_command};

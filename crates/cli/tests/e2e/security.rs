@@ -211,6 +211,7 @@ async fn clients_cannot_call_as_peers_or_name_other_volumes_by_identifier() {
         dead_attachments: Vec::new(),
         supports_single_writer: true,
         last_attachment: None,
+        is_incoming: false,
     };
     for call in [
         Call::Attach(request),

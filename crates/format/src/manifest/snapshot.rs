@@ -122,6 +122,7 @@ impl Manifest {
             attachment: _,
             gateway_token: _,
             latest_attachment: _,
+            clean_ends: _,
             connections: _,
             is_epoch_complete: _,
             confirming_log: _,

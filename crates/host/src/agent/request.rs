@@ -22,12 +22,14 @@ pub struct AttachmentRequest {
     pub fork_of: Option<String>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub force: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub incoming: bool,
 }
 
 impl AttachmentRequest {
     /// Reports whether both requests describe the same attachment, however they start it.
     pub(super) fn is_equivalent(&self, other: &Self) -> bool {
-        *self == Self { force: self.force, ..other.clone() }
+        *self == Self { force: self.force, incoming: self.incoming, ..other.clone() }
     }
 
     pub(super) fn to_attach_options(
@@ -46,6 +48,9 @@ impl AttachmentRequest {
                 ));
             }
         }
+        if self.incoming && (self.force || self.fork_of.is_some()) {
+            return Err(create_argument_error("incoming cannot be combined with force or fork_of"));
+        }
         let device = self.device.as_deref().map(str::parse).transpose();
         let sector_size = self.sector_size_bytes.map(SectorSize::from_bytes).transpose();
         let options = AttachOptions {
@@ -54,6 +59,7 @@ impl AttachmentRequest {
             device: device.map_err(create_argument_error)?,
             sector_size: sector_size.map_err(create_argument_error)?,
             is_forced: self.force,
+            is_incoming: self.incoming,
             ..defaults
         };
         options.check_fork_source().map_err(create_argument_error)?;

@@ -25,6 +25,7 @@ pub fn create_config(options: &AttachOptions, mut servers: Vec<String>) -> Gatew
         endpoint: identify_endpoint(options.socket.as_deref()),
         fork_of: options.fork_of.as_ref().map(ToString::to_string),
         is_forced: options.is_forced,
+        is_incoming: options.is_incoming,
         hold_registry: Some(Arc::new(HoldDirectory::new(
             options.records.get_path().join("holds"),
             options.host.clone(),

@@ -31,6 +31,8 @@ pub struct AttachOptions {
     pub is_resumable: bool,
     /// Ends the volume's current attachment, unless it can be resumed.
     pub is_forced: bool,
+    /// Starts beside the volume's current attachment, and takes it over at the first write.
+    pub is_incoming: bool,
     /// NBD addresses of the cluster. If it is empty, the API of `cluster` supplies them.
     pub servers: Vec<String>,
     pub stall_timeout: Duration,

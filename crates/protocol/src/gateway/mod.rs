@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize};
 pub use snapdisk_block::{MAX_DATA_RANGES_QUERY_BYTES, Query, QueryKind, WriteKind};
-use snapdisk_format::manifest::{Incarnation, SectorSizeRecord, WriteHash};
+use snapdisk_format::manifest::{
+    CleanEnds, HandoverSource, Incarnation, SectorSizeRecord, WriteHash,
+};
 use snapdisk_format::snapshot_hold::SnapshotHold;
 use snapdisk_format::{AttachmentId, ExportToken, LogId, SnapshotId, VolumeId};
 
@@ -40,6 +42,10 @@ pub enum Call {
     /// Only for the server that `Locate` returned. Ends the attachment's earlier link, and returns
     /// [`Opened`].
     Open(Export),
+    /// Like `Open`, for an incoming gateway. The link only reads, and ends with the attachment `source`.
+    OpenIncoming { volume: VolumeId, source: AttachmentId },
+    /// Passes the attachment to an incoming gateway. Returns the owner's [`Incarnation`].
+    TakeOver(HandoverRequest),
     /// Like `Open` for a snapshot, but returns [`OpenedSnapshot`]. `is_confirmed` is false for the
     /// first link of an attachment, and the server then first stores `hold`. A server of format
     /// version 3 rejects this call and the next two.
@@ -76,6 +82,19 @@ pub struct AttachRequest {
     /// `None` if the host has no record of an attachment of this volume.
     #[serde(default)]
     pub last_attachment: Option<LastAttachment>,
+    /// If the volume is attached, the call has no effect and returns [`Attached::source`]. Only for a
+    /// cluster that reports [`Resolved::supports_handover`].
+    #[serde(default)]
+    pub is_incoming: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HandoverRequest {
+    pub volume: VolumeId,
+    pub source: HandoverSource,
+    pub attachment: AttachmentId,
+    pub holder: String,
+    pub endpoint: EndpointId,
 }
 
 /// The last attachment of a volume that a host has started. A clone of that host has the same
@@ -103,6 +122,10 @@ pub struct Resolved {
     /// `None` while the cluster writes an earlier format, which has no such record.
     #[serde(default)]
     pub sector_size: Option<SectorSizeRecord>,
+    #[serde(default)]
+    pub supports_handover: bool,
+    #[serde(default)]
+    pub clean_ends: CleanEnds,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -120,6 +143,9 @@ pub struct Attached {
     /// `Some` for a new fork. It saves the gateway a [`Call::Resolve`].
     #[serde(default)]
     pub sector_size: Option<SectorSizeRecord>,
+    /// The attachment that the gateway must take over before it writes.
+    #[serde(default)]
+    pub source: Option<AttachmentId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

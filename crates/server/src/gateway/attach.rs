@@ -9,6 +9,8 @@ use snapdisk_protocol::gateway::{AttachRequest, Attached, Refusal};
 use snapdisk_volume::edit_owned_volume;
 use snapdisk_volume::volume::{Displacement, GatewayEndpoint, Volume, VolumeError};
 
+use super::handover::find_handover_source;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct AttachVolume(pub(super) AttachRequest);
 
@@ -22,6 +24,9 @@ impl VolumeRequest for AttachVolume {
         cluster: &Cluster,
         volume: &Volume,
     ) -> Result<Self::Response, OwnerError> {
+        if let Some(attached) = find_handover_source(&cluster.node, volume, &self.0).await? {
+            return Ok(Ok(attached));
+        }
         let AttachRequest { token, attachment, holder, endpoint, is_forced, .. } = self.0;
         // A change of the setting ends the epoch, so this value also holds when the attach commits.
         let is_single_writer = volume.get_manifest().settings.is_single_writer;
@@ -76,6 +81,7 @@ impl VolumeRequest for AttachVolume {
                 name_salt: manifest.latest_attachment.as_ref().map_or(0, |latest| latest.name_salt),
                 is_single_writer,
                 sector_size: None,
+                source: None,
             }),
             Err(VolumeError::TokenMismatch) => Err(Refusal::TokenChanged),
             Err(VolumeError::Attached { holder }) => {

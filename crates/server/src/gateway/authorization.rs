@@ -3,7 +3,7 @@
 use snapdisk_api::{Access, ApiError, ErrorCode, Grant, split_snapshot_name};
 use snapdisk_cluster::Node;
 use snapdisk_format::VolumeId;
-use snapdisk_protocol::gateway::{AttachRequest, Call, Export};
+use snapdisk_protocol::gateway::{AttachRequest, Call, Export, HandoverRequest};
 use snapdisk_records::read_manifest;
 
 use crate::admission::CallSubject;
@@ -16,6 +16,12 @@ pub(super) fn get_call_subject(call: &Call) -> (Access, CallSubject) {
             (Access::Read, CallSubject::VolumeName(name.to_owned()))
         }
         Call::AttachFork(request) => (Access::Write, CallSubject::VolumeName(request.name.clone())),
+        // Like a forced attach, a handover displaces another host.
+        Call::Attach(AttachRequest { volume, is_incoming: true, .. })
+        | Call::OpenIncoming { volume, .. }
+        | Call::TakeOver(HandoverRequest { volume, .. }) => {
+            (Access::Write, CallSubject::VolumeId(*volume))
+        }
         Call::Attach(AttachRequest { volume, .. }) | Call::RecordSectorSize { volume, .. } => {
             (Access::Attach, CallSubject::VolumeId(*volume))
         }

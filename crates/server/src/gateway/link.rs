@@ -48,6 +48,9 @@ const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// For a snapshot's query on a server that can read the manifest, but perhaps not the data.
 const QUERY_TIMEOUT_WITHOUT_LEASE: Duration = Duration::from_secs(120);
 
+/// The resolution of the last contact that the API shows.
+const CONTACT_RECORD_INTERVAL: Duration = Duration::from_millis(500);
+
 /// A replay keeps the socket full, so the receiver must let the heartbeat timer fire.
 const COMMANDS_PER_YIELD: u64 = 256;
 
@@ -66,7 +69,7 @@ struct Outbox {
 struct Link {
     cluster: Cluster,
     export: Export,
-    /// `None` for a snapshot.
+    /// `None` for a snapshot and for an incoming gateway.
     attachment: Option<AttachmentId>,
     outbox: Watch<Outbox>,
     /// Held by the only waiting query that probes the store.
@@ -171,7 +174,7 @@ pub(super) async fn get_progress(export: &Export) -> Result<Opened, Refusal> {
 impl Link {
     fn get_attachment(&self) -> Result<(&Session, AttachmentId), Refusal> {
         let attachment = self.export.get_session().zip(self.attachment);
-        attachment.ok_or_else(|| Refusal::Rejected("a snapshot is read-only".to_owned()))
+        attachment.ok_or_else(|| Refusal::Rejected("the link is read-only".to_owned()))
     }
 
     async fn admit_request(
@@ -263,7 +266,7 @@ impl Link {
             biased;
             result = self.export.execute_query(query, delay) => result,
             // No takeover moves a snapshot, and its heartbeats need no lease.
-            () = self.wait_until_store_unreachable(), if self.attachment.is_none() => {
+            () = self.wait_until_store_unreachable(), if self.export.get_session().is_none() => {
                 let message = "a read waits for the store, and the server has no lease";
                 return self.end_link(Refusal::Unavailable(message.to_owned()));
             }
@@ -332,6 +335,7 @@ impl Receiver<'_> {
         let (link, runtime) = (self.link, &self.link.cluster.node.runtime);
         let mut batch_limiter = BatchLimiter::default();
         let mut command_count = 0;
+        let mut contact_due_at = runtime.now();
         loop {
             let (command, payload_length) = {
                 let read = pin!(runtime.timeout(RECEIVE_TIMEOUT, self.reader.read_message()));
@@ -343,6 +347,10 @@ impl Receiver<'_> {
                 }
                 result??
             };
+            if runtime.now() >= contact_due_at {
+                contact_due_at = runtime.now() + CONTACT_RECORD_INTERVAL;
+                link.export.get_session().inspect(|session| session.record_gateway_contact());
+            }
             if payload_length > 0
                 && !matches!(command, Command::Write { kind: WriteKind::Data, .. })
             {

@@ -2,7 +2,9 @@
 
 mod attach;
 mod authorization;
+mod contact;
 mod discovery;
+mod handover;
 mod link;
 mod refusal;
 mod sector_size;
@@ -18,7 +20,7 @@ use snapdisk_cluster::{
     IfOwnerless, MoveVolume, Node, OwnerError, Phase, Placement, VolumeLocation,
 };
 use snapdisk_format::manifest::Incarnation;
-use snapdisk_format::{AttachmentId, LogId, VolumeId};
+use snapdisk_format::{Feature, LogId, VolumeId};
 use snapdisk_nbd::ServerHandshake;
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_protocol::encode_message;
@@ -38,7 +40,9 @@ use crate::grant_scope::GrantScope;
 use crate::operations::VolumeOperations;
 pub(crate) use attach::AttachVolume;
 use authorization::{authorize_call, authorize_volume_id, get_call_subject, is_relocation_allowed};
+pub(crate) use contact::GetGatewayContact;
 pub(crate) use discovery::sample_server_addresses;
+pub(crate) use handover::HandOverAttachment;
 use link::{get_progress, serve_link};
 use refusal::{convert_api_error, convert_attachment_error, convert_volume_error};
 pub(crate) use sector_size::RecordSectorSize;
@@ -161,7 +165,7 @@ impl GatewayService {
                         && let ExportId::Volume { volume, attachment } = export
                     {
                         // Only the owner tells a gateway that its attachment has ended.
-                        self.open_volume(volume, attachment).await?;
+                        self.open_volume(volume, SessionKind::Gateway { attachment }).await?;
                         return Err(Refusal::Unavailable(format!("cannot confirm {export:?}")));
                     }
                     let result = self.relocate_export(export, unreachable).await;
@@ -186,7 +190,17 @@ impl GatewayService {
             Call::ReleaseHold(hold) => {
                 encode_message(&release_hold(&self.node, &self.link_holds, hold).await)
             }
-            Call::Open(_) | Call::OpenSnapshot { .. } => {
+            Call::TakeOver(request) => {
+                let route_request = async {
+                    let (volume, router) = (request.volume, &self.context.cluster.router);
+                    let if_ownerless = IfOwnerless::Acquire(Placement::LightlyLoaded);
+                    let routed =
+                        router.call_owner(volume, HandOverAttachment(request), if_ownerless);
+                    routed.await.map_err(convert_attachment_error)?.into_done()
+                };
+                encode_message(&Box::pin(route_request).await)
+            }
+            Call::Open(_) | Call::OpenIncoming { .. } | Call::OpenSnapshot { .. } => {
                 let result = Box::pin(self.open_link(&call)).await;
                 if result.is_ok() {
                     tracing::info!(?call, credential = grant.name, peer, "a gateway connected");
@@ -212,7 +226,10 @@ impl GatewayService {
         let (mut _lease_task, mut held_link) = (None, None);
         let source = match *call {
             Call::Open(ExportId::Volume { volume, attachment }) => {
-                self.open_volume(volume, attachment).await?
+                self.open_volume(volume, SessionKind::Gateway { attachment }).await?
+            }
+            Call::OpenIncoming { volume, source } => {
+                self.open_volume(volume, SessionKind::Incoming { source }).await?
             }
             Call::Open(ExportId::Snapshot { volume, snapshot }) => {
                 let (reader, task) = open_leased_snapshot(&self.node, volume, snapshot).await?;
@@ -241,6 +258,8 @@ impl GatewayService {
             token: manifest.token,
             snapshot: snapshot.map(|snapshot| snapshot.id),
             sector_size: Some(snapshot.map_or(manifest.sector_size, |it| it.sector_size)),
+            supports_handover: self.node.store.is_feature_active(Feature::Handover),
+            clean_ends: manifest.clean_ends,
             servers: sample_server_addresses(&self.context.cluster, self.node.runtime.random_u64()),
         })
     }
@@ -317,14 +336,14 @@ impl GatewayService {
     async fn open_volume(
         &self,
         volume: VolumeId,
-        attachment: AttachmentId,
+        kind: SessionKind,
     ) -> Result<ExportSource, Refusal> {
         let volume = self.context.cluster.router.get_owned_volume(volume).await;
         let volume = volume.map_err(|error| match error {
             OwnerError::Retry(_) => Refusal::NotOwner,
             OwnerError::Failed(error) => convert_attachment_error(error),
         })?;
-        let session = volume.open_session(SessionKind::Gateway { attachment }).await;
+        let session = volume.open_session(kind).await;
         Ok(ExportSource::Volume(session.map_err(convert_volume_error)?))
     }
 

@@ -42,9 +42,18 @@ impl ServerRequest for CreateAttachedFork {
             name_salt: manifest.latest_attachment.as_ref().map_or(0, |latest| latest.name_salt),
             is_single_writer: manifest.settings.is_single_writer,
             sector_size,
+            source: None,
         });
         let (volume, token) = (manifest.id, manifest.token);
-        let resolved = Resolved { volume, token, snapshot: None, servers: Vec::new(), sector_size };
+        let resolved = Resolved {
+            volume,
+            token,
+            snapshot: None,
+            servers: Vec::new(),
+            sector_size,
+            supports_handover: true,
+            clean_ends: manifest.clean_ends,
+        };
         Ok(Forked { resolved, attached })
     }
 }

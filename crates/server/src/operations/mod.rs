@@ -16,7 +16,7 @@ use std::sync::Arc;
 use snapdisk_api::{ApiError, RequestId};
 use snapdisk_catalog::{CreationConfig, Creator, Edit, EditOutcome, UserEdit, edit_named_volume};
 use snapdisk_cluster::{
-    Administration, BucketCopy, Cluster, FailureDetector, Node, Placer, SettingsManager,
+    Administration, BucketCopy, Cluster, FailureDetector, Node, Peers, Placer, SettingsManager,
     VolumeRouter,
 };
 use snapdisk_format::VolumeId;
@@ -28,6 +28,7 @@ use crate::edit_router::EditRouter;
 /// The calls on one volume and its snapshots. Each works on any server.
 pub struct VolumeOperations {
     node: Arc<Node>,
+    peers: Arc<Peers>,
     volume_router: Arc<VolumeRouter>,
     placer: Arc<Placer>,
     failure_detector: Arc<FailureDetector>,
@@ -51,6 +52,7 @@ impl VolumeOperations {
             creator: Creator::new(node.runtime.clone(), node.store.clone(), config)
                 .with_quota_router(Arc::new(edit_router.clone())),
             node,
+            peers: cluster.peers.clone(),
             volume_router: cluster.router.clone(),
             placer: cluster.placer.clone(),
             failure_detector: cluster.failure_detector.clone(),

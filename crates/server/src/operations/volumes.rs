@@ -15,6 +15,7 @@ use super::VolumeOperations;
 use super::settings::{decode_sector_size, define_new_volume};
 use super::snapshots::require_snapshot;
 use crate::export_uri::format_export_uri;
+use crate::gateway::GetGatewayContact;
 
 impl VolumeOperations {
     pub async fn create_volume(
@@ -84,12 +85,31 @@ impl VolumeOperations {
     /// A volume whose map is damaged is shown without its space.
     pub async fn get_volume(&self, name: &str) -> Result<VolumeInfo, ApiError> {
         let manifest = self.find_current_manifest(name).await?;
-        Ok(self.describe_volume_with_space(&manifest).await)
+        Ok(self.add_gateway_contact(&manifest, self.describe_volume_with_space(&manifest)).await)
     }
 
     pub async fn get_volume_without_space(&self, name: &str) -> Result<VolumeInfo, ApiError> {
         let manifest = self.find_current_manifest(name).await?;
-        Ok(self.describe_volume(&manifest, manifest.get_current_result()).await)
+        let description = self.describe_volume(&manifest, manifest.get_current_result());
+        Ok(self.add_gateway_contact(&manifest, description).await)
+    }
+
+    /// Asks the owner for its contact with the gateway while `description` runs.
+    async fn add_gateway_contact(
+        &self,
+        manifest: &Manifest,
+        description: impl Future<Output = VolumeInfo>,
+    ) -> VolumeInfo {
+        let query = async {
+            let attachment = manifest.attachment.as_ref()?.position.attachment;
+            let request = GetGatewayContact { volume: manifest.id, attachment };
+            self.peers.query_peer(manifest.owner.as_ref()?, request).await?
+        };
+        let (mut volume, contact) = futures::future::join(description, query).await;
+        if let Some(attachment) = &mut volume.attachment {
+            attachment.gateway = contact;
+        }
+        volume
     }
 
     /// Replaces an owner that has left the cluster before it returns the manifest.
@@ -239,6 +259,7 @@ impl VolumeOperations {
                 id: attachment.position.attachment.to_string(),
                 holder: attachment.holder.clone(),
                 is_replay_pending: attachment.is_replay_pending,
+                gateway: None,
             }),
             origin_id: manifest.origin.map(|origin| origin.volume.to_string()),
             snapshot_count: manifest.iterate_visible_snapshots().count() as u64,

@@ -2,6 +2,7 @@
 
 mod clones;
 pub mod forks;
+mod handover;
 mod idle_links;
 mod long_outage;
 mod sector_size;

@@ -4,6 +4,7 @@
 
 mod cloned_gateways;
 mod gateway;
+mod handover;
 mod lost_objects;
 mod pauses;
 mod peer_sets;
@@ -91,6 +92,7 @@ pub enum Interleaving {
     DetachBeforeReplay,
     CorruptLoggedBlock,
     ClonedGateway,
+    Handover,
     CollectionDuringAttach,
 }
 
@@ -113,11 +115,12 @@ impl Interleaving {
         Self::LostReplayedEntry,
     ];
     /// These cost more time, and leave no damage, so they come first.
-    const RARE: [Self; 22] = [
+    const RARE: [Self; 23] = [
         Self::DuplicateAfterLostName,
         Self::FullGatewayMemory,
         Self::DetachBeforeReplay,
         Self::ClonedGateway,
+        Self::Handover,
         Self::CollectionDuringAttach,
         Self::CorruptLoggedBlock,
         Self::LostIdleManifest,
@@ -227,6 +230,7 @@ impl Workload {
             Interleaving::FullGatewayMemory => round.resume_after_full_memory().await,
             Interleaving::CollectionDuringAttach => round.collect_during_snapshot_attach().await,
             Interleaving::ClonedGateway => round.clone_gateway().await,
+            Interleaving::Handover => round.hand_over_attachment().await,
             Interleaving::DetachBeforeReplay => round.detach_before_replay().await,
             Interleaving::CorruptLoggedBlock => round.corrupt_logged_block().await,
         }

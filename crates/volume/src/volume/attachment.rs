@@ -194,6 +194,9 @@ impl Volume {
             let token = ExportToken(self.0.context.runtime.random_u64());
             let ended = manifest.replace_attachment(attachment, is_clean, token);
             update_latest_attachment(manifest, ended.as_ref(), endpoint.flatten());
+            if is_clean {
+                manifest.clean_ends.last_detach = ended.map(|ended| ended.position);
+            }
             if let DetachKind::Requested(_, request_id, _) = detach_kind {
                 record_request(manifest, request_id);
             }
@@ -222,7 +225,7 @@ impl Volume {
 }
 
 /// Records the start of the manifest's attachment or, if it has none, the end of `ended`.
-fn update_latest_attachment(
+pub(super) fn update_latest_attachment(
     manifest: &mut Manifest,
     ended: Option<&Attachment>,
     endpoint: Option<GatewayEndpoint>,

@@ -288,6 +288,8 @@ impl Volume {
                 _ = change => false,
                 () = self.wait_for_attachment_timeout(start) => true,
             };
+            // An expiry would fail the incoming gateway, whose guest may be running without a write.
+            let has_expired = has_expired && !self.0.state.read(State::is_handover_possible);
             if has_expired && lease.get_start().is_some_and(|since| since <= start) {
                 tracing::warn!(volume = %self.0.id, "the attachment has expired");
                 runtime.mark_coverage("attachment_expired");

@@ -381,8 +381,10 @@ impl Volume {
         if next != manifest.value {
             next.last_write_loss = self.get_last_write_loss();
             self.copy_io_totals(&mut next);
+            // A handover without a checkpoint requires that all applied writes are durable.
+            let is_handover = next.clean_ends.last_handover != manifest.clean_ends.last_handover;
             let saves_all_writes =
-                covered.is_some() && !self.0.state.read(State::is_replay_pending);
+                (covered.is_some() || is_handover) && !self.0.state.read(State::is_replay_pending);
             let is_stopping = context.is_stopping.load(Ordering::Relaxed);
             self.0.state.read(|state| state.record_connections(&mut next, is_stopping));
             let committer = Committer::Owner { saves_all_writes };

@@ -8,6 +8,7 @@ mod checkpoint;
 mod commit_times;
 mod error;
 mod extent_map;
+mod handover;
 mod io_totals;
 mod manifest_lock;
 mod mark;
@@ -88,6 +89,9 @@ pub struct VolumeStatus {
     pub dirty_block_count: u64,
     pub is_replay_pending: bool,
     pub is_gateway_connected: bool,
+    /// The time since the gateway's last message. `None` if this owner has had none of the attachment.
+    pub gateway_idle_duration: Option<Duration>,
+    pub incoming_gateway_count: usize,
     /// The total in this epoch.
     pub written_bytes: u64,
     /// The total in this epoch.
@@ -169,6 +173,9 @@ impl Volume {
             dirty_block_count: state.get_dirty_block_count(),
             is_replay_pending: state.is_replay_pending(),
             is_gateway_connected: state.is_gateway_connected(),
+            gateway_idle_duration: (state.get_last_gateway_contact())
+                .map(|contact| self.0.context.runtime.now() - contact),
+            incoming_gateway_count: state.get_incoming_count(),
             written_bytes: state.get_written_bytes(),
             flush_count: self.0.flush_count.get(),
         })

@@ -17,6 +17,8 @@ pub enum SessionKind {
     Plain { token: Option<ExportToken> },
     /// It ends with the attachment, and when the attachment's next session opens.
     Gateway { attachment: AttachmentId },
+    /// An incoming gateway, which only reads. It ends with the attachment `source`.
+    Incoming { source: AttachmentId },
 }
 
 /// The numbers of a gateway's last applied and last durable write.
@@ -45,6 +47,10 @@ impl SessionKind {
         matches!(self, Self::Gateway { .. })
     }
 
+    fn is_incoming(self) -> bool {
+        matches!(self, Self::Incoming { .. })
+    }
+
     fn check_validity(self, state: &State) -> Result<(), VolumeError> {
         state.check_not_ended()?;
         let current_attachment = state
@@ -59,6 +65,9 @@ impl SessionKind {
             Self::Gateway { attachment } if current_attachment != Some(attachment) => {
                 Err(VolumeError::AttachmentEnded)
             }
+            Self::Incoming { source } if current_attachment != Some(source) => {
+                Err(VolumeError::AttachmentEnded)
+            }
             _ => Ok(()),
         }
     }
@@ -66,7 +75,7 @@ impl SessionKind {
 
 impl Volume {
     pub async fn open_session(&self, kind: SessionKind) -> Result<Session, VolumeError> {
-        self.open_connection_session(kind, None, !kind.is_gateway()).await
+        self.open_connection_session(kind, None, matches!(kind, SessionKind::Plain { .. })).await
     }
 
     /// After a release, `connection` counts as a user of the volume on the next owner too.
@@ -87,6 +96,9 @@ impl Volume {
                 gateway => gateway,
             };
             state.add_session(kind.is_gateway());
+            if kind.is_incoming() {
+                state.add_incoming_session();
+            }
             if is_write_back {
                 state.add_write_back_session();
             }
@@ -258,12 +270,25 @@ impl Session {
     /// Records that the gateway may be running, and paused or cut off from this server. `host_probe`
     /// reports whether its host still keeps the connection open, which one that has rebooted does not.
     pub fn record_gateway_timeout(&self, host_probe: Arc<dyn Fn() -> bool + Send + Sync>) {
-        self.volume.0.state.update(|state| state.record_gateway_timeout(host_probe));
+        self.update_as_gateway(|state| state.record_gateway_timeout(host_probe));
     }
 
     /// Records the volume's size that the gateway's clients see.
     pub fn record_gateway_size(&self, size_bytes: u64) {
-        self.volume.0.state.update(|state| state.record_gateway_size(size_bytes));
+        self.update_as_gateway(|state| state.record_gateway_size(size_bytes));
+    }
+
+    /// Records that the gateway has just sent a message.
+    pub fn record_gateway_contact(&self) {
+        let now = self.volume.0.context.runtime.now();
+        self.update_as_gateway(|state| state.record_gateway_contact(now));
+    }
+
+    /// Does nothing for an incoming gateway, whose messages say nothing about the attachment.
+    fn update_as_gateway(&self, change: impl FnOnce(&mut State)) {
+        if self.kind.is_gateway() {
+            self.volume.0.state.update(change);
+        }
     }
 
     /// Records that the volume has every write that this gateway has acknowledged.
@@ -344,6 +369,9 @@ impl Drop for Session {
         let (is_gateway, is_writer) = (self.kind.is_gateway(), *self.is_writer.get_mut());
         self.volume.0.state.update(|state| {
             state.remove_session(is_gateway, is_writer, now);
+            if self.kind.is_incoming() {
+                state.remove_incoming_session();
+            }
             if self.is_write_back {
                 state.remove_write_back_session();
             }

@@ -6,7 +6,7 @@ use super::{Reply, Session, SessionKind};
 
 impl Session {
     /// The peer set confirms only the requests of a volume's possible writers. A later owner serves
-    /// the gateway without a fence, so a plain reader of an attached volume needs the store.
+    /// the gateway without a fence, so a plain or incoming reader of an attached volume needs the store.
     fn select_proof(&self, reply: Reply) -> Proof {
         if !matches!(reply, Reply::Query | Reply::UnflushedWrite | Reply::PlainFlush) {
             return reply.select_proof();
@@ -14,6 +14,7 @@ impl Session {
         self.volume.0.state.read(|state| match self.kind {
             _ if !state.is_mark_usable() || self.check_validity(state).is_err() => Proof::Round,
             SessionKind::Gateway { .. } => Proof::GatewayRound,
+            SessionKind::Incoming { .. } => Proof::Round,
             SessionKind::Plain { .. } if state.get_manifest().attachment.is_some() => Proof::Round,
             // Another connection may hold a write that its client abandoned during a stop of this
             // server's clock. The date of the store's response reveals that stop before the reply.

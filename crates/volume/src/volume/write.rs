@@ -296,7 +296,8 @@ impl Session {
                 }
                 Ok(())
             }
-            (SessionKind::Plain { .. }, Some(attachment)) => {
+            (SessionKind::Incoming { .. }, None) => Err(VolumeError::AttachmentEnded),
+            (SessionKind::Plain { .. } | SessionKind::Incoming { .. }, Some(attachment)) => {
                 Err(VolumeError::Attached { holder: attachment.holder.clone() })
             }
             (SessionKind::Gateway { .. }, _) => {

@@ -52,6 +52,7 @@ impl GatewayOptions {
             overlay_directory: None,
             is_resumable: true,
             is_forced: false,
+            is_incoming: false,
             servers: self.server.clone(),
             stall_timeout: self.stall_timeout.into(),
             write_buffer_bytes: self.write_buffer,

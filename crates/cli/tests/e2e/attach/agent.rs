@@ -117,6 +117,39 @@ async fn requests_are_idempotent() {
 }
 
 #[tokio::test]
+async fn attachment_is_handed_over_to_the_agent_and_back() {
+    let cluster = start_cluster(1, "").await;
+    let mut source = attach_volume(&cluster, "work --socket s").await;
+    let mut agent = Agent::start(&cluster, &[]).await;
+    let conflict = r#"{"incoming": true, "force": true}"#;
+    expect_error(
+        agent.send_request(Method::PUT, "/work", conflict).await,
+        "invalid_argument",
+        "incoming",
+    );
+    let body = json!({ "socket": agent.directory.join("work"), "incoming": true }).to_string();
+    let (status, report) = agent.send_request(Method::PUT, "/work", &body).await;
+    assert_eq!(status, StatusCode::OK, "{report}");
+    agent.restart().await;
+    assert_eq!(agent.send_request(Method::PUT, "/work", &body).await.1, report);
+    write_chunk(&source.connect_client().await, 0, 1).await;
+    write_chunk(&connect_to_report(&report).await, 1, 2).await;
+    assert!(source.process.wait_for_exit().await.success());
+
+    let successor = attach_volume(&cluster, "work --socket s --incoming").await;
+    let client = successor.connect_client().await;
+    write_chunk(&client, 2, 3).await;
+    for index in 0..3 {
+        expect_chunk(&client, index, index as u8 + 1).await;
+    }
+    wait_until("the agent has no attachment", async || {
+        agent.send_request(Method::GET, "", "").await.1["items"] == json!([])
+    })
+    .await;
+    agent.expect_detach("/work").await;
+}
+
+#[tokio::test]
 async fn invalid_requests_have_typed_errors_and_leave_no_attachment() {
     let cluster = start_cluster(1, "").await;
     for name in ["held", "other"] {

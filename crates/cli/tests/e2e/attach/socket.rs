@@ -5,7 +5,7 @@ mod forks;
 mod memory;
 mod reload;
 mod sandboxes;
-mod single_writer;
+pub mod single_writer;
 
 use std::time::Duration;
 

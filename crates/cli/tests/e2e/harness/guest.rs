@@ -79,17 +79,12 @@ impl Guest {
             ["vmlinuz", "initramfs"].map(|it| format!("{it}{file_name_suffix}"));
         let path = qemu.join(&initramfs);
         assert!(path.exists(), "{} is missing; run scripts/install-guest-tools", path.display());
-        let libraries = qemu.join("usr/lib/x86_64-linux-gnu");
         let variables = list_init_variables().join(" ");
-        let mut command = Command::new(qemu.join("usr/bin/qemu-system-x86_64"));
+        let mut command = create_qemu_command();
         command
-            .current_dir(&qemu)
-            .env("QEMU_MODULE_DIR", libraries.join("qemu"))
-            .env("LD_LIBRARY_PATH", libraries)
-            .args(["-L", "usr/share/qemu", "-L", "usr/share/seabios"])
             // With several threads, a CPU can execute a breakpoint that the kernel has just patched out.
             .args(["-accel", "tcg,thread=single", "-m", "512", "-smp", &cpu_count.to_string()])
-            .args(["-nodefaults", "-no-reboot", "-display", "none", "-serial", "stdio"])
+            .args(["-serial", "stdio"])
             .args(["-netdev", "tap,id=tap,ifname=tap0,script=no,downscript=no"])
             .args(["-device", "virtio-net-pci,netdev=tap,romfile=", "-virtfs"])
             .arg("local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap")
@@ -179,6 +174,20 @@ impl Guest {
         self.run_script(&format!("nbd-client {host} {port} {device} -N '{export_name}' -b 4096"))
             .await;
     }
+}
+
+/// Returns a command for an x86-64 machine without optional devices.
+pub fn create_qemu_command() -> Command {
+    let qemu = get_tools_directory().join("qemu");
+    let libraries = qemu.join("usr/lib/x86_64-linux-gnu");
+    let mut command = Command::new(qemu.join("usr/bin/qemu-system-x86_64"));
+    command
+        .current_dir(&qemu)
+        .env("QEMU_MODULE_DIR", libraries.join("qemu"))
+        .env("LD_LIBRARY_PATH", libraries)
+        .args(["-L", "usr/share/qemu", "-L", "usr/share/seabios"])
+        .args(["-nodefaults", "-no-reboot", "-display", "none"]);
+    command
 }
 
 /// Each system call and page fault in User-mode Linux switches between two host processes. Across CPUs,

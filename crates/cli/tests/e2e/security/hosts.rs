@@ -62,6 +62,7 @@ async fn attach_only_grant_does_io_but_no_administration() {
         "volume move team-1",
         "detach team-1 --force",
         "attach team-1 --socket other.sock --force --record-dir other-host",
+        "attach team-1 --socket other.sock --incoming --record-dir other-host",
         "snapshot create team-1@b",
         "snapshot delete team-1@a",
         "snapshot schedule team-1 --off",

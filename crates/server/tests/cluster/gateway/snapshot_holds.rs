@@ -348,8 +348,7 @@ fn deleted_snapshot_outlasts_the_detach_of_a_clone_during_a_partition_of_its_gat
     }
 }
 
-#[test]
-fn hold_is_released_if_the_close_of_its_link_is_lost() {
+fn release_hold_of_silent_link(is_server_restarted: bool) {
     run_cluster(1, async |cluster| {
         drop(start_sandbox(cluster).await);
         let objects = cluster.objects.list_objects("volumes/");
@@ -358,7 +357,22 @@ fn hold_is_released_if_the_close_of_its_link_is_lost() {
         let _silent_link = send_gateway_call::<OpenedSnapshot>(cluster, call).await.unwrap();
         send_gateway_call::<()>(cluster, Call::ReleaseHold(hold)).await.unwrap();
         assert_eq!(count_objects(cluster, "/holds/"), 1);
+        if is_server_restarted {
+            restart_server(cluster).await;
+        }
         cluster.sleep(15.0).await;
-        assert_eq!(count_objects(cluster, "/holds/"), 0);
+        assert_eq!(count_objects(cluster, "/holds/"), 0, "a released hold remains");
     });
+}
+
+#[test]
+fn hold_is_released_if_the_close_of_its_link_is_lost() {
+    release_hold_of_silent_link(false);
+}
+
+/// An open bug: only the server's memory has a release that waits for the link's close.
+#[test]
+#[should_panic(expected = "a released hold remains")]
+fn hold_is_released_if_its_server_stops_after_a_lost_close() {
+    release_hold_of_silent_link(true);
 }

@@ -1,7 +1,7 @@
 //! Rounds that pause or kill a gateway.
 
 use snapdisk_api::{CreateSnapshotRequest, DetachVolumeRequest, RequestContext};
-use snapdisk_attach::{GatewayError, NbdGateway, StartMode};
+use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway, StartMode};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_nbd::Client;
 use snapdisk_sim_runtime::Process;
@@ -146,9 +146,18 @@ impl Round<'_> {
         name: &str,
         mode: StartMode,
     ) -> Option<GatewayProcess<'_>> {
+        let config = self.workload.create_gateway_config(name, &host);
+        self.start_configured_gateway(host, config, mode).await
+    }
+
+    pub(super) async fn start_configured_gateway(
+        &self,
+        host: String,
+        config: GatewayConfig,
+        mode: StartMode,
+    ) -> Option<GatewayProcess<'_>> {
         let Self { cluster, workload, .. } = self;
-        let (process, config) =
-            (cluster.start_process(&host), workload.create_gateway_config(name, &host));
+        let process = cluster.start_process(&host);
         let network = cluster.network.get_host_network(&host);
         let start = NbdGateway::start(process.get_runtime(), network, config, mode);
         let gateway = match process.run_task(start).await? {

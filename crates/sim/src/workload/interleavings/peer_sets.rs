@@ -21,11 +21,12 @@ use crate::workload::gateway::shared_memory::SimulatedMemory;
 impl Round<'_> {
     pub(super) async fn read_after_peer_set_pause(&self) -> Option<()> {
         let name = &self.workload.create_unchecked_volume(VOLUME_BYTES).await?;
-        let result = match self.workload.random.draw_index(5) {
+        let result = match self.workload.random.draw_index(6) {
             0 => self.read_marked_volume(name).await,
             1 => self.read_unmarked_volume(name).await,
             2 => self.read_during_unmarking(name).await,
             3 => self.read_beside_gateway(name).await,
+            4 => self.read_through_incoming_gateway(name).await,
             _ => self.read_through_detached_gateway(name).await,
         };
         // The paused servers rejoin, and the next round needs a cluster without faults.
@@ -108,6 +109,14 @@ impl Round<'_> {
         let overwrite =
             async |_: &Node| writer.write(0, create_block(NEW_VALUE)).await.ok().map(drop);
         self.replace_paused_owner(name, &reader, None, overwrite).await
+    }
+
+    /// The source follows the volume, and the incoming gateway stays with the old owner.
+    async fn read_through_incoming_gateway(&self, name: &str) -> Option<()> {
+        let (source, incoming) = self.start_source_and_incoming(name).await?;
+        let overwrite =
+            async |_: &Node| source.client.write(0, create_block(NEW_VALUE)).await.ok().map(drop);
+        self.replace_paused_owner(name, &incoming.client, Some(&incoming.gateway), overwrite).await
     }
 
     async fn read_through_detached_gateway(&self, name: &str) -> Option<()> {

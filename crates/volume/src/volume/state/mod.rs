@@ -128,8 +128,8 @@ impl State {
         for BatchRecord { layout, last_sequence, gateway_position, .. } in replayed_batches {
             overlay.insert_layout(&layout);
             dirty.block_count += layout.iterate_blocks().count() as u64;
-            // Attach and detach cover all earlier writes, so only a batch of an earlier cluster
-            // generation has another attachment than the manifest.
+            // A batch has another attachment than the manifest if it precedes a handover, or is of an
+            // earlier cluster generation.
             let attachment_id = position.gateway.map(|current| current.attachment);
             let gateway = gateway_position.filter(|it| Some(it.attachment) == attachment_id);
             position =

@@ -14,6 +14,7 @@ pub(super) struct Users {
     /// Plain sessions that have written.
     writer_count: usize,
     gateway_count: usize,
+    incoming_count: usize,
     /// Counts the gateway sessions of this epoch. Only the last one is valid.
     link_number: u64,
     compaction_count: usize,
@@ -26,6 +27,8 @@ pub(super) struct Users {
     host_probe: Option<HostProbe>,
     /// The largest size that the current attachment's gateway has reported in this epoch.
     gateway_size_bytes: u64,
+    /// The last message of the current attachment's gateway in this epoch.
+    last_gateway_contact: Option<Instant>,
 }
 
 /// It keeps the server's end of a connection open.
@@ -55,6 +58,7 @@ impl Users {
     pub fn start_attachment(&mut self, now: Instant) {
         (self.last_gateway_end, self.has_had_gateway) = (now, false);
         self.host_probe = None;
+        self.last_gateway_contact = None;
         self.gateway_size_bytes = 0;
     }
 
@@ -92,6 +96,32 @@ impl State {
 
     pub fn is_gateway_connected(&self) -> bool {
         self.users.gateway_count > 0
+    }
+
+    pub fn get_last_gateway_contact(&self) -> Option<Instant> {
+        self.users.last_gateway_contact
+    }
+
+    pub fn record_gateway_contact(&mut self, now: Instant) {
+        self.users.last_gateway_contact = Some(now);
+    }
+
+    pub fn get_incoming_count(&self) -> usize {
+        self.users.incoming_count
+    }
+
+    /// Call it in addition to [`Self::add_session`].
+    pub fn add_incoming_session(&mut self) {
+        self.users.incoming_count += 1;
+    }
+
+    pub fn remove_incoming_session(&mut self) {
+        self.users.incoming_count -= 1;
+    }
+
+    /// Reports whether a connected incoming gateway could take over without the source.
+    pub fn is_handover_possible(&self) -> bool {
+        self.users.incoming_count > 0 && !self.is_replay_pending
     }
 
     /// Returns when the last session ended or the epoch started, or `None` while in use.

@@ -57,7 +57,7 @@ async fn single_writer_rule_survives_a_reload_and_a_resume() {
     expect_chunk(&writer, 0, 0).await;
 }
 
-fn create_previous_release_command(cluster: &Cluster) -> Command {
+pub fn create_previous_release_command(cluster: &Cluster) -> Command {
     let current =
         cluster.create_command(&["attach", "work", "--socket", "s", "--stall-timeout", "5s"]);
     let mut command =

@@ -1,0 +1,35 @@
+//! The clean ends of attachments, and the condition under which one passes to an incoming gateway.
+
+use serde::{Deserialize, Serialize};
+
+use super::{GatewayPosition, Manifest};
+use crate::{AttachmentId, ExportToken, WriteSequence};
+
+/// The last write of the attachments that have most recently ended cleanly. A gateway that finds its
+/// attachment ended compares it with its own last write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CleanEnds {
+    pub last_detach: Option<GatewayPosition>,
+    pub last_handover: Option<GatewayPosition>,
+}
+
+/// The attachment that an incoming gateway continues, with the values that the gateway has derived
+/// its export name and its write rules from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HandoverSource {
+    pub attachment: AttachmentId,
+    pub gateway_token: Option<ExportToken>,
+    pub is_single_writer: bool,
+}
+
+impl HandoverSource {
+    /// Reports whether the source has detached cleanly, and the volume, whose last write is
+    /// `applied_sequence`, has not changed since.
+    pub fn is_detached_from(&self, manifest: &Manifest, applied_sequence: WriteSequence) -> bool {
+        let Some(latest) = &manifest.latest_attachment else { return false };
+        latest.id == self.attachment
+            && latest.end_sequence == Some(applied_sequence)
+            && manifest.gateway_token == self.gateway_token
+            && manifest.settings.is_single_writer == self.is_single_writer
+    }
+}

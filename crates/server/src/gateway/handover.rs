@@ -1,0 +1,53 @@
+//! The owner's side of an incoming gateway's calls.
+
+use serde::{Deserialize, Serialize};
+use snapdisk_cluster::{Cluster, Node, OwnerError, VolumeRequest};
+use snapdisk_format::manifest::Incarnation;
+use snapdisk_protocol::gateway::{AttachRequest, Attached, HandoverRequest, Refusal};
+use snapdisk_volume::volume::{Reply, Volume, VolumeError};
+
+/// Returns the answer to an incoming `request`, or `None` if the volume has no attachment of another
+/// running gateway. It changes nothing, so a cancelled migration needs no cleanup.
+pub(super) async fn find_handover_source(
+    node: &Node,
+    volume: &Volume,
+    request: &AttachRequest,
+) -> Result<Option<Attached>, VolumeError> {
+    let manifest = volume.get_manifest();
+    let source = manifest.attachment.as_ref().map(|current| current.position.attachment);
+    let is_other_gateway = |id| id != request.attachment && !request.dead_attachments.contains(&id);
+    if !request.is_incoming || !source.is_some_and(is_other_gateway) {
+        return Ok(None);
+    }
+    let attached = Attached {
+        owner: node.get_latest_engine().get_incarnation().clone(),
+        gateway_token: manifest.gateway_token,
+        name_salt: request.attachment.0,
+        is_single_writer: manifest.settings.is_single_writer,
+        sector_size: None,
+        source,
+    };
+    volume.confirm_reply(Reply::ManifestLookup, Some(attached)).await
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct HandOverAttachment(pub(super) HandoverRequest);
+
+impl VolumeRequest for HandOverAttachment {
+    const NAME: &str = "HandOverAttachment";
+    type Handler = Cluster;
+    type Response = Result<Incarnation, Refusal>;
+
+    async fn execute(
+        self,
+        cluster: &Cluster,
+        volume: &Volume,
+    ) -> Result<Self::Response, OwnerError> {
+        let HandoverRequest { source, attachment, holder, endpoint, .. } = self.0;
+        match volume.hand_over_attachment(source, attachment, holder, endpoint).await {
+            Ok(()) => Ok(Ok(cluster.node.get_latest_engine().get_incarnation().clone())),
+            Err(VolumeError::AttachmentEnded) => Ok(Err(Refusal::AttachmentEnded)),
+            Err(error) => Err(error.into()),
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! The handover of an attachment to an incoming gateway. `models/handover.pml` is a model of it.
+//!
+//! The source gateway takes no part. It acknowledges a write only after an owner has applied it, so an
+//! owner without a pending replay has all such writes, and the CAS fails for a replaced owner.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use snapdisk_format::export::EndpointId;
+use snapdisk_format::manifest::{Attachment, GatewayPosition, HandoverSource, Manifest};
+use snapdisk_format::{AttachmentId, ExportToken};
+
+use super::attachment::update_latest_attachment;
+use super::state::State;
+use super::{GatewayEndpoint, Volume, VolumeError};
+
+/// Below a gateway's `call_timeout`, so that its repeated calls do not accumulate.
+const REPLAY_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Volume {
+    /// Replaces the attachment `source` by `id`, and succeeds without an effect if that is the current
+    /// one. Fails with [`VolumeError::AttachmentEnded`] if anything else has followed `source`.
+    pub async fn hand_over_attachment(
+        &self,
+        source: HandoverSource,
+        id: AttachmentId,
+        holder: String,
+        endpoint: EndpointId,
+    ) -> Result<(), VolumeError> {
+        self.save_source_writes(source.attachment).await?;
+        let check = move |state: &State| {
+            let manifest = state.get_manifest();
+            match manifest.find_attachment(source.attachment) {
+                Some(_) if state.is_replay_pending() => Err(VolumeError::ReplayPending),
+                Some(_) => Ok(()),
+                None if source
+                    .is_detached_from(manifest, state.get_applied_position().sequence) =>
+                {
+                    Ok(())
+                }
+                None => Err(VolumeError::AttachmentEnded),
+            }
+        };
+        self.run_serialized(async move |volume| {
+            if volume.get_manifest().find_attachment(id).is_some() {
+                return Ok(());
+            }
+            let (runtime, state) = (&volume.0.context.runtime, &volume.0.state);
+            let edit = |manifest: &mut Manifest| {
+                if manifest.attachment.is_some() {
+                    manifest.clean_ends.last_handover =
+                        state.read(State::get_applied_position).gateway;
+                }
+                let position =
+                    GatewayPosition { attachment: id, write_number: 0, write_hash: None };
+                let attachment = Attachment::new(position, holder.clone());
+                let token = ExportToken(runtime.random_u64());
+                manifest.replace_attachment(Some(attachment), true, token);
+                // The incoming gateway has already published the name that this salt gives.
+                let endpoint = GatewayEndpoint { id: endpoint, needs_new_export_name: true };
+                update_latest_attachment(manifest, None, Some(endpoint));
+                Ok::<_, Infallible>(())
+            };
+            // The log has the source's writes, so the pause lasts one CAS for any number of dirty blocks.
+            let commit_without_checkpoint = async {
+                if !state.read(are_writes_durable) || volume.get_manifest().attachment.is_none() {
+                    return Ok(None);
+                }
+                let next = volume.get_manifest().value.clone();
+                volume.swap_manifest(next, None, edit).await.map(Some)
+            };
+            if volume.run_paused(check, commit_without_checkpoint).await?.is_none() {
+                // The source still writes, or has detached. Under the manifest lock, a wait for the
+                // log would block a release for a whole outage of the log's shard.
+                runtime.mark_coverage("handover_with_checkpoint");
+                let Ok(()) = volume.checkpoint_exclusively(check, edit).await?;
+            }
+            volume.log_handover(source.attachment, id, &holder);
+            Ok(())
+        })
+        .await
+    }
+
+    fn log_handover(&self, source: AttachmentId, attachment: AttachmentId, holder: &str) {
+        let (volume, name) = (self.0.id, &self.get_manifest().name);
+        tracing::info!(%volume, name, %source, %attachment, holder, "an attachment was handed over");
+    }
+
+    /// Waits for the replay of `source`, and then until the writes that it has sent so far are durable.
+    async fn save_source_writes(&self, source: AttachmentId) -> Result<(), VolumeError> {
+        let (runtime, state) = (&self.0.context.runtime, &self.0.state);
+        let is_ready = |state: &State| {
+            state.check_not_ended().is_err()
+                || !state.is_replay_pending()
+                || state.get_manifest().find_attachment(source).is_none()
+        };
+        let replay = state.read_when(|state| is_ready(state).then_some(()));
+        runtime.timeout(REPLAY_TIMEOUT, replay).await.ok();
+        let flush =
+            |state: &mut State| state.check_not_ended().map(|()| state.flush_applied_writes());
+        let sequence = state.update(flush)?;
+        state.wait_until_durable(sequence).await;
+        Ok(())
+    }
+}
+
+fn are_writes_durable(state: &State) -> bool {
+    state.get_durable_position().sequence == state.get_applied_position().sequence
+}
