@@ -38,18 +38,22 @@ impl<C> Context<C> {
         *self.handover_source.lock()
     }
 
-    /// Returns the export that the cluster knows, which is the source's while this gateway is incoming.
     pub fn get_current_export(&self) -> Export {
-        match (self.export, self.get_handover_source()) {
-            (Export::Volume { volume, .. }, Some(HandoverSource { attachment, .. })) => {
-                Export::Volume { volume, attachment }
-            }
-            (export, _) => export,
-        }
+        select_current_export(self.export, self.get_handover_source())
     }
 
     pub fn create_stall_error(&self) -> GatewayError {
         let timeout = self.config.stall_timeout;
         GatewayError::Stalled { timeout, last_error: self.cluster.get_last_error() }
+    }
+}
+
+/// Returns the export that the cluster knows, which is the source's while a gateway is incoming.
+pub(crate) fn select_current_export(export: Export, source: Option<HandoverSource>) -> Export {
+    match (export, source) {
+        (Export::Volume { volume, .. }, Some(HandoverSource { attachment, .. })) => {
+            Export::Volume { volume, attachment }
+        }
+        _ => export,
     }
 }

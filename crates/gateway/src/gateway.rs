@@ -128,10 +128,10 @@ impl<C: Completion + Send + 'static> Gateway<C> {
             device,
             handover_source,
         });
-        // The previous process records a detach only after it has taken the attachment over.
-        context.set_handover_source(
-            initial_state.handover_source.filter(|_| !context.device.is_drained()),
-        );
+        // Without `is_incoming`, a resume must not displace the source, and so succeeds only after the
+        // handover. The previous process also records a detach only after the handover.
+        let may_take_over = context.config.is_incoming && !context.device.is_drained();
+        context.set_handover_source(initial_state.handover_source.filter(|_| may_take_over));
         let _supervisor = runtime.spawn(supervisor::supervise_links(context.clone(), owner));
         let wait_until_ready = async {
             if context.device.is_drained() {

@@ -10,6 +10,7 @@ use snapdisk_runtime::{Network, Runtime};
 
 use crate::cluster::Cluster;
 use crate::config::GatewayConfig;
+use crate::context::select_current_export;
 use crate::error::GatewayError;
 
 /// Keeps the list of servers from growing with each resume.
@@ -46,6 +47,11 @@ pub enum ClusterMatch {
 }
 
 impl ResumeState {
+    /// Returns the export that the cluster knew when the state was saved.
+    pub fn get_current_export(&self) -> Export {
+        select_current_export(self.export, self.handover_source)
+    }
+
     /// Calls only the servers of `config`, and changes nothing.
     pub async fn compare_cluster(
         &self,

@@ -53,8 +53,8 @@ pub enum HostError {
     )]
     DeviceOfOtherSandbox(DevicePath),
     #[error(
-        "dead gateways of this snapshot have left both {0} and {1}: pass --device with the one to \
-         resume or with a free one, or run `snapdisk host free`"
+        "dead gateways of this volume or snapshot have left both {0} and {1}: pass --device with the \
+         one to resume or with a free one, or run `snapdisk host free`"
     )]
     AmbiguousDevice(DevicePath, DevicePath),
     #[error("its servers are not those of this command, which may name a clone of its cluster")]

@@ -47,7 +47,8 @@ pub async fn lock_inherited_state(
     result.map_err(|_| HostError::StateLocked(path.clone()))?
 }
 
-/// Returns the states of the same endpoint first. Those of others matter only to `--force`.
+/// Returns the states of the same endpoint first. Those of others matter only to `--force`. A source
+/// precedes an incoming gateway, whose state a command without `--incoming` may have to discard.
 pub async fn find_dead_attachment(
     options: &AttachOptions,
     expected: &StateRecord,
@@ -60,7 +61,8 @@ pub async fn find_dead_attachment(
         let is_selected = saved.target == expected.target
             && (ends_attachment || !is_other_endpoint)
             && !skipped_paths.contains(&path);
-        is_selected.then_some((is_other_endpoint, path))
+        let is_incoming = saved.gateway.is_some_and(|state| state.handover_source.is_some());
+        is_selected.then_some(((is_other_endpoint, is_incoming), path))
     };
     let mut candidates: Vec<_> = options
         .state
@@ -68,9 +70,9 @@ pub async fn find_dead_attachment(
         .into_iter()
         .filter_map(select_path)
         .collect();
-    candidates.sort_by_key(|(is_other_endpoint, _)| *is_other_endpoint);
+    candidates.sort_by_key(|(order, _)| *order);
     if options.device.is_none() && !options.is_ephemeral {
-        check_unique_device(candidates.iter().map(|(_, path)| path.as_path()))?;
+        check_unique_device(options, candidates.iter().map(|(_, path)| path.as_path()))?;
     }
     for (_, path) in candidates {
         let directory = match tokio::time::timeout(LOCK_TIMEOUT, lock_unless_alive(&path)).await {
@@ -113,13 +115,19 @@ fn check_same_sandbox(saved: &StateRecord, expected: &StateRecord) -> Result<()>
     Ok(())
 }
 
-/// Fails if the dead gateways of the states `paths` have left several devices of one snapshot.
-fn check_unique_device<'a>(paths: impl Iterator<Item = &'a Path>) -> Result<()> {
+/// Fails if the dead gateways of the states `paths` have left several devices that the command could
+/// resume: those of one snapshot or, with `--incoming`, those of a source and its incoming gateways.
+fn check_unique_device<'a>(
+    options: &AttachOptions,
+    paths: impl Iterator<Item = &'a Path>,
+) -> Result<()> {
     let read_dead_device = |path| {
         let saved = StateDirectory::read_record(path).ok()?;
         let device = saved.device.filter(|device| device.is_configured())?;
         let is_dead = !StateDirectory::is_in_use(path).ok()?;
-        is_dead.then_some((saved.gateway?.export, device.get_path()))
+        let state = saved.gateway?;
+        let export = if options.is_incoming { state.get_current_export() } else { state.export };
+        is_dead.then_some((export, device.get_path()))
     };
     let devices: Vec<_> = paths.filter_map(read_dead_device).collect();
     for (index, (export, path)) in devices.iter().enumerate() {

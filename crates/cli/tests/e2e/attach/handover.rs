@@ -224,6 +224,29 @@ async fn killed_gateways_resume_before_and_after_the_handover() {
 }
 
 #[tokio::test]
+async fn cancelled_migration_does_not_make_a_later_attach_incoming() {
+    let cluster = start_cluster(1, "").await;
+    let mut source = attach_volume(&cluster, "work --socket source").await;
+    let command = "work --socket incoming --incoming";
+    attach_volume(&cluster, command).await.process.kill();
+    let mut plain = Process::spawn(
+        "plain",
+        cluster.create_command(&["attach", "work", "--socket", "incoming"]),
+    );
+    wait_until("the attach ends or is ready", async || {
+        !plain.is_running() || !plain.read_stdout().is_empty()
+    })
+    .await;
+    assert_eq!(plain.read_stdout(), "");
+    assert!(plain.read_stderr().contains("is attached by"), "{}", plain.read_stderr());
+    write_chunk(&source.connect_client().await, 0, 1).await;
+
+    attach_volume(&cluster, command).await.process.kill();
+    let _forced = attach_volume(&cluster, "work --socket incoming --force").await;
+    assert!(!source.process.wait_for_exit().await.success());
+}
+
+#[tokio::test]
 async fn previous_release_can_be_the_source_but_not_a_server() {
     let mut cluster = Cluster::start(0).await;
     cluster.add_server_of_release(Some("snapdisk-format-3")).await;
@@ -292,4 +315,26 @@ async fn kernel_device_is_handed_over() {
     let (exit_code, log) = source.wait_for_exit().await;
     assert_eq!(exit_code, 0, "{log}");
     incoming.terminate().await;
+}
+
+#[tokio::test]
+async fn dead_source_and_incoming_gateway_of_one_host_resume_their_own_devices() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let address = &cluster.servers[0].nbd_address;
+    let attach =
+        async |name, arguments| GuestGateway::attach(&guest, name, address, arguments).await;
+    let source = attach("source", "work").await;
+    let incoming = attach("incoming", "work --incoming").await;
+    guest.run_script("kill -KILL $(<source.pid) $(<incoming.pid)").await;
+    source.wait_for_exit().await;
+    incoming.wait_for_exit().await;
+
+    let command = format!("timeout 20 snapdisk attach work --incoming --server {address}");
+    let output = guest.try_run_script(&command).await;
+    assert!(output.exit_code == 1 && output.text.contains("pass --device"), "{output:?}");
+    assert_eq!(attach("source", "work").await.device, source.device);
+    assert_eq!(attach("incoming", "work --incoming").await.device, incoming.device);
+    incoming.terminate().await;
+    source.terminate().await;
 }

@@ -189,6 +189,29 @@ fn source_continues_after_cancelled_migrations() {
     });
 }
 
+/// A migration can be cancelled by a kill, which leaves the state of the incoming gateway behind.
+#[test]
+fn command_without_incoming_resumes_only_after_the_handover() {
+    run_cluster(3, async |cluster| {
+        let source = Host::attach_source(cluster).await;
+        let incoming = Host::attach_incoming(cluster, "incoming").await;
+        let state = incoming.gateway.get_resume_state();
+        let resume_without_incoming = async |host: &Host| {
+            host.process.pause();
+            let mode = StartMode::Resume(state.clone(), Box::new(host.memory.copy_content()));
+            let config = GatewayConfig::new("v0", Vec::new(), "plain");
+            let network = cluster.network.get_host_network("plain");
+            NbdGateway::start(cluster.runtime.clone(), network, config, mode).await.map(drop)
+        };
+        assert_eq!(resume_without_incoming(&incoming).await, Err(GatewayError::AttachmentEnded));
+        source.write_block(0, 2).await;
+
+        let resumed = incoming.resume_as(cluster, "resumed").await.unwrap();
+        resumed.write_block(0, 3).await;
+        assert_eq!(resume_without_incoming(&resumed).await, Ok(()));
+    });
+}
+
 #[test]
 fn only_the_first_incoming_gateway_that_writes_takes_over() {
     run_cluster(3, async |cluster| {

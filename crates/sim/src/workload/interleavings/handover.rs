@@ -244,9 +244,13 @@ impl Round<'_> {
         let Host { gateway, memory, .. } = host;
         let mode = StartMode::Resume(gateway.gateway.get_resume_state(), memory.clone());
         let host_name = gateway.host.clone();
+        let config = GatewayConfig {
+            is_incoming: gateway.gateway.get_config().is_incoming,
+            ..self.workload.create_gateway_config(name, &host_name)
+        };
         drop(gateway);
         self.sleep_for_step().await;
-        let gateway = self.start_gateway_on_host(host_name, name, mode).await?;
+        let gateway = self.start_configured_gateway(host_name, config, mode).await?;
         Some(Host { client: gateway.connect_client().await?, gateway, memory })
     }
 
