@@ -75,6 +75,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $value }} volumes lack a scheduled snapshot. The servers' logs name them, and `snapdisk snapshot run-schedules` takes the snapshots or shows the cause."
+      - alert: SnapdiskBackupOverdue
+        expr: snapdisk_backup_age_seconds > 2 * (snapdisk_backup_interval_seconds > 0)
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The last backup of all volumes is {{ $value | humanizeDuration }} old. `snapdisk backup create` takes one or shows the cause."
       - alert: SnapdiskNoReplicaSet
         expr: snapdisk_replicated_volumes > 0 and snapdisk_has_replica_set == 0
         for: 10m

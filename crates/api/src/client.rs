@@ -2,6 +2,7 @@
 // The client never runs in the simulator.
 #![allow(clippy::disallowed_methods)]
 
+mod backups;
 mod tenants;
 mod transport;
 

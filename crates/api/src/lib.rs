@@ -3,6 +3,7 @@
 //! Servers also send these types to each other, so they use no serde attribute that needs a
 //! self-describing encoding.
 
+mod backups;
 #[cfg(feature = "client")]
 pub mod client;
 mod cluster;
@@ -16,6 +17,7 @@ mod tenants;
 mod usage;
 mod volumes;
 
+pub use backups::*;
 pub use cluster::*;
 pub use condition::*;
 pub use durability::*;

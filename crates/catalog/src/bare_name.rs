@@ -132,6 +132,7 @@ impl BareName {
             let stored_ids = next.request_ids.clone();
             archive.check_request(&[&stored_ids], request_id).await?;
             let was_refused = next.refused_request_ids.contains(&request_id.0);
+            let origin = manifest.as_ref().ok().and_then(|found| found.restored_from);
             let result = match manifest.and_then(|found| self.find_content_token(&found)) {
                 Err(error @ CatalogError::NotFound(_)) if next.is_unused() => Err(error),
                 Err(CatalogError::NotFound(_)) => Ok(None),
@@ -152,7 +153,7 @@ impl BareName {
                 Err(_) => push_request_id(&mut next.refused_request_ids, request_id),
             }
             if result.is_ok() {
-                next.reset_copy_id = copy_id;
+                next.reset_copy_id = copy_id.or(origin.and_then(|origin| origin.client_marker));
             }
             let ExportRecord { request_ids, refused_request_ids, .. } = &mut next;
             push_request_id(request_ids, request_id);

@@ -87,7 +87,7 @@ struct ForkSourceQueue {
     newest: tokio::sync::Mutex<Option<(u64, Snapshot)>>,
 }
 
-enum NameState {
+pub(crate) enum NameState {
     Free(FreeName),
     CreatedByRequest(Box<Manifest>),
 }
@@ -330,7 +330,7 @@ impl Creator {
         })
     }
 
-    async fn check_name(
+    pub(crate) async fn check_name(
         &self,
         request_id: RequestId,
         name: &str,
@@ -374,7 +374,7 @@ impl Creator {
 
     /// Step 1. `origin` is a fork's parent, its pinned root and its tenant.
     /// Returns `None` if a collector has already abandoned the volume.
-    async fn create_draft(
+    pub(crate) async fn create_draft(
         &self,
         volume @ NewVolume { name, .. }: NewVolume<'_>,
         free_name: &FreeName,
@@ -405,7 +405,7 @@ impl Creator {
     }
 
     /// Must precede [`Self::bind_name`], which then fails if the record of a used name was lost.
-    async fn verify_free_name(
+    pub(crate) async fn verify_free_name(
         &self,
         draft: &Manifest,
         free_name: &FreeName,
@@ -475,7 +475,7 @@ impl Creator {
     }
 
     /// Step 4 or, without `content`, the abandonment of `draft`. Returns the volume if it exists.
-    async fn finish_creation(
+    pub(crate) async fn finish_creation(
         &self,
         request_id: RequestId,
         volume: NewVolume<'_>,

@@ -1,6 +1,7 @@
 //! One module for each command.
 
 pub mod attach;
+mod backup;
 mod bench;
 mod cluster;
 mod completions;
@@ -56,6 +57,9 @@ pub enum Command {
     /// Create tenants, set their quotas and show their usage
     #[command(subcommand)]
     Tenant(tenant::Command),
+    /// Back up volumes to another bucket, and restore them
+    #[command(subcommand)]
+    Backup(backup::Command),
     Attach(attach::Arguments),
     Reload(reload::Arguments),
     Detach(volume::DetachArguments),
@@ -89,6 +93,7 @@ impl Command {
             Self::Volume(command) => run_single_threaded(volume::run(command, options)),
             Self::Snapshot(command) => run_single_threaded(snapshot::run(command, options)),
             Self::Tenant(command) => run_single_threaded(tenant::run(command, options)),
+            Self::Backup(command) => run_single_threaded(backup::run(command, options)),
             Self::Attach(arguments) => attach::run(&arguments, options),
             Self::Detach(arguments) => run_single_threaded(volume::run_detach(arguments, options)),
             Self::Host(arguments) => host::run(arguments, options),

@@ -29,7 +29,7 @@ pub struct ExportRecord {
     /// The resets that were refused. They are also in `request_ids`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub refused_request_ids: Vec<u64>,
-    /// The copy of the bucket whose unknown clients the last reset has excluded.
+    /// The copy of the bucket, or the restore of a backup, whose unknown clients the last reset has excluded.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reset_copy_id: Option<u64>,
 }

@@ -6,6 +6,8 @@
 /// A variant is removed, with its checks, when rolling upgrades from the releases without it end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Feature {
+    /// The tasks of backups, and [`crate::manifest::Manifest::restored_from`].
+    Backups,
     /// Every collector keeps a snapshot that has a hold, so its gateway needs no lease.
     SnapshotHolds,
     /// A sharded cluster that is created with this feature keeps all objects of a name on one shard.
@@ -69,6 +71,7 @@ impl Feature {
     /// Returns the first format version whose servers all support the feature.
     pub fn get_format_version(self) -> u16 {
         match self {
+            Self::Backups => 4,
             Self::SnapshotHolds => 4,
             Self::ColocatedNames => 4,
             Self::ChildEntries | Self::MaintenanceRecords | Self::ChangeReports => 4,

@@ -2,6 +2,7 @@
 
 mod accounting;
 mod attachment;
+mod backup;
 mod generation;
 mod handover;
 mod invariants;
@@ -22,6 +23,7 @@ pub use self::accounting::{IoTotals, Label};
 pub use self::attachment::{
     Attachment, CommandDigest, EndpointId, GatewayPosition, LatestAttachment, WriteHash,
 };
+pub use self::backup::{CLIENT_MARKER_PREFIX, RestoreOrigin};
 pub use self::handover::{CleanEnds, HandoverSource};
 pub use self::invariants::InvariantViolation;
 pub use self::maintenance::{CollectionRecord, CompactionBound};
@@ -119,6 +121,9 @@ pub struct Manifest {
     pub compaction_bound: Option<CompactionBound>,
     /// The snapshot that this volume was forked from.
     pub origin: Option<ForkOrigin>,
+    /// The backup that this volume was restored from. Needs [`crate::Feature::Backups`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restored_from: Option<RestoreOrigin>,
     /// Overrides the cluster's snapshot schedule.
     pub schedule: Option<Schedule>,
     /// The most recent administrative requests that took effect on this volume and on earlier
@@ -210,6 +215,7 @@ impl Manifest {
             last_collection: None,
             compaction_bound: None,
             origin: None,
+            restored_from: None,
             schedule: None,
             request_ids: Vec::new(),
             refused_request_ids: Vec::new(),

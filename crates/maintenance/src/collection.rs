@@ -215,7 +215,9 @@ impl Maintainer {
                 Err(error) => return Err(error),
             },
         };
-        if is_dry_run && manifest.state == VolumeState::Creating {
+        if is_dry_run && manifest.state == VolumeState::Creating
+            || snapdisk_catalog::is_restore_running(runtime, &manifest)
+        {
             return Ok(None);
         }
         abandon_creation(runtime, store, creation_config, manifest).await.map(Some)

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use snapdisk_backup::BackupConfig;
 use snapdisk_blockmap::object_cache::ObjectCacheConfig;
 use snapdisk_cluster::ClusterConfig;
 use snapdisk_store::StoreConfig;
@@ -29,6 +30,7 @@ pub struct ServerConfig {
     pub connections: ConnectionConfig,
     pub cluster: ClusterConfig,
     pub maintenance: MaintenanceConfig,
+    pub backup: BackupConfig,
 }
 
 impl ServerConfig {
@@ -44,6 +46,7 @@ impl ServerConfig {
             connections: ConnectionConfig::default(),
             cluster: ClusterConfig::default(),
             maintenance: MaintenanceConfig::default(),
+            backup: BackupConfig::default(),
         }
     }
 }

@@ -2,6 +2,7 @@
 //! store alone: any of them accepts any connection or request, and routes it to the volume's owner.
 
 mod admission;
+mod backups;
 mod config;
 mod connection;
 mod connection_slots;
@@ -31,6 +32,7 @@ mod tenants;
 mod usage;
 mod yield_gate;
 
+pub use backups::BackupService;
 pub use config::ServerConfig;
 pub use connection::ConnectionConfig;
 pub use cumulative_usage::UsageReporter;
@@ -41,6 +43,7 @@ pub use memory::{MemoryPressure, MemoryStatistics, MemoryUsage};
 pub use memory_limit::{MemoryLimitError, MemoryOptions};
 pub use operations::VolumeOperations;
 pub use server::{Environment, Server};
+pub use snapdisk_backup::{BackupConfig, BackupConnector};
 pub use snapdisk_cluster::{ClusterConfig, JoinError as StartError};
 pub use statistics::ServerStatistics;
 pub use tenants::TenantOperations;

@@ -42,7 +42,7 @@ pub struct MemoryLimitError {
 
 /// Returns each budget of the working memory, with the least value that isolates its volumes.
 fn list_budgets(config: &mut ServerConfig) -> Vec<(&mut usize, usize)> {
-    let ServerConfig { connections, engine, object_cache, maintenance, .. } = config;
+    let ServerConfig { connections, engine, object_cache, maintenance, backup, .. } = config;
     vec![
         (&mut connections.max_connection_count, 0),
         (&mut connections.read_budget_bytes, 48 * MIB),
@@ -57,6 +57,7 @@ fn list_budgets(config: &mut ServerConfig) -> Vec<(&mut usize, usize)> {
         (&mut object_cache.demand_fetch_budget_bytes, 0),
         (&mut object_cache.background_fetch_budget_bytes, 0),
         (&mut maintenance.compaction.list_budget_bytes, 0),
+        (&mut backup.transfer_budget_bytes, 0),
     ]
 }
 

@@ -12,6 +12,7 @@ use snapdisk_cluster::{
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_protocol::encode_message;
 
+use crate::backups::{BackupService, CheckpointFlushedWrites, RunBackupTasks};
 use crate::connection::{ConfirmConnection, ForwardedClients, ReadClock};
 use crate::cumulative_usage::{GetIoTotals, MeasureVolumes, UsageReporter};
 use crate::edit_router::{CompactVolume, EditRouter, EditVolume, IsSnapshotOpen};
@@ -26,6 +27,7 @@ use crate::usage::{SampleUsage, UsageSampler};
 
 /// The components that execute this crate's requests.
 pub(crate) struct Handlers {
+    pub backups: BackupService,
     pub jobs: JobRunner,
     pub change_reporter: ChangeReporter,
     pub usage: UsageSampler,
@@ -117,6 +119,7 @@ define_requests! {
         ReadExtent,
         ReportClosedLog,
         RequestQuota => quota_coordinator,
+        RunBackupTasks => backups,
         RunJob => jobs,
         SampleUsage => usage,
         SummarizeVolumes => lister,
@@ -126,6 +129,7 @@ define_requests! {
     }
     volume {
         AttachVolume => cluster,
+        CheckpointFlushedWrites => backups,
         ConfirmOwnership,
         DetachVolume,
         HandOverAttachment => cluster,

@@ -8,6 +8,7 @@ use snapdisk_api::{
     ApiError, ClusterSettings, ClusterStatus, DrainReport, LostServerReport, RequestId,
     UpdateSettingsRequest, UsageReport,
 };
+use snapdisk_backup::BackupConnector;
 use snapdisk_clock::ClockMonitor;
 use snapdisk_cluster::{Cluster, LocalConnections, NodeConfig, NodeEnvironment, RequestHandlers};
 use snapdisk_format::cluster::{CopyPosition, Settings};
@@ -16,6 +17,7 @@ use snapdisk_protocol::Authenticator;
 use snapdisk_runtime::{Disk, DurableFile, Listener, Network, Runtime, Task};
 use snapdisk_store::{Store, StoreBackend};
 
+use crate::backups::BackupService;
 use crate::connection::{ConnectionContext, ConnectionRegistry};
 use crate::cumulative_usage::UsageReporter;
 use crate::edit_router::EditRouter;
@@ -46,6 +48,8 @@ pub struct Environment {
     pub disk: Option<Arc<dyn Disk>>,
     /// Without it, the server holds no replicas.
     pub replica_file: Option<Arc<dyn DurableFile>>,
+    /// Without it, the server refuses calls on backups.
+    pub backup_connector: Option<Arc<dyn BackupConnector>>,
 }
 
 /// A handle to a server, which runs until [`Server::shut_down`].
@@ -61,6 +65,7 @@ pub struct ServerState {
     pub tenants: TenantOperations,
     pub usage: UsageReporter,
     pub jobs: JobRunner,
+    pub backups: BackupService,
     maintenance: Arc<MaintenanceService>,
     request_handlers: Arc<RequestHandlers>,
     tasks: Mutex<Vec<Task<()>>>,
@@ -77,8 +82,16 @@ impl Deref for Server {
 impl Server {
     /// Joins the cluster and starts to serve.
     pub async fn start(config: ServerConfig, environment: Environment) -> Result<Self, StartError> {
-        let Environment { runtime, backend, network, listener, authenticator, disk, replica_file } =
-            environment;
+        let Environment {
+            runtime,
+            backend,
+            network,
+            listener,
+            authenticator,
+            disk,
+            replica_file,
+            backup_connector,
+        } = environment;
         let clock_monitor = ClockMonitor::new(runtime.clone(), backend.get_shard_count());
         let store = Store::with_date_observer(
             runtime.clone(),
@@ -117,6 +130,9 @@ impl Server {
         let usage = UsageReporter::new(&cluster, maintainer.clone());
         let volumes =
             VolumeOperations::new(&cluster, edit_router.clone(), maintainer.clone(), creation);
+        let limiter = maintainer.request_limiter.clone();
+        let backups =
+            BackupService::new(&cluster, edit_router.clone(), limiter, backup_connector, &config);
         let maintenance =
             MaintenanceService::new(&cluster, edit_router.clone(), maintainer, &config.maintenance);
         let lister = VolumeLister::new(&cluster, config.connections.max_listing_count);
@@ -134,6 +150,7 @@ impl Server {
             tenants: TenantOperations::new(&cluster, usage.clone()),
             usage: usage.clone(),
             jobs: jobs.clone(),
+            backups: backups.clone(),
             maintenance: Arc::new(maintenance),
             cluster,
             request_handlers,
@@ -145,6 +162,7 @@ impl Server {
             change_reporter: server.maintenance.change_reporter.clone(),
             usage_reporter: usage,
             quota_coordinator: edit_router.quota_coordinator.clone(),
+            backups,
             jobs,
             lister,
             edit_router,
@@ -248,6 +266,7 @@ impl Server {
             member_count: self.cluster.membership.get_members().len(),
             volume_count: engine.list_volumes().len(),
             connection_count: self.connections.registry.get_connection_count(),
+            backups: self.backups.context.get_statistics(),
             overdue_snapshot_count: self.maintenance.count_overdue_snapshots(),
             requests: self.connections.exports.metrics.clone(),
             engine: engine.get_statistics(),
@@ -287,6 +306,7 @@ impl Server {
         };
         tasks.push(runtime.spawn(self.cluster.node.clone().measure_load(get_counts)));
         tasks.push(runtime.spawn_background(self.maintenance.clone().run_background_tasks()));
+        tasks.push(runtime.spawn_background(self.backups.clone().run_schedule()));
         // This reference keeps the server running after the caller has dropped its handles.
         tasks.push(runtime.spawn(async move { server.cluster.node.wait_until_stopped().await }));
         *self.tasks.lock() = tasks;

@@ -16,6 +16,7 @@ pub struct ServerStatistics {
     pub connection_count: usize,
     /// The volumes whose scheduled snapshot this server has found overdue.
     pub overdue_snapshot_count: usize,
+    pub backups: snapdisk_backup::BackupStatistics,
     pub requests: RequestMetrics,
     /// Of the current incarnation.
     pub engine: EngineStatistics,

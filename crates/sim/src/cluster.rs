@@ -20,7 +20,9 @@ use snapdisk_sim_runtime::{
 use crate::copy_knowledge::CopyKnowledge;
 use crate::disruptions::Disruptions;
 use crate::server_settings::vary_settings;
-use crate::store::{DamagingStore, MonitoredStore, TriggeringStore, VirtualShards, WrongBodyStore};
+use crate::store::{
+    BackupBucket, DamagingStore, MonitoredStore, TriggeringStore, VirtualShards, WrongBodyStore,
+};
 
 /// The host of all plain clients.
 pub const CLIENT_HOST: &str = "client";
@@ -80,6 +82,7 @@ pub struct Cluster {
     pub network: SimulatedNetwork,
     pub store: Arc<MonitoredStore>,
     pub damage: Arc<DamagingStore>,
+    pub backup_bucket: Arc<BackupBucket>,
     pub wrong_bodies: Arc<WrongBodyStore>,
     pub nodes: Vec<Arc<Node>>,
     /// The periods in which the network holds back bytes of the plain clients.
@@ -195,6 +198,7 @@ impl Cluster {
             network: SimulatedNetwork::new(simulation, config.network.clone()),
             nodes: (0..config.server_count).map(create_node).collect(),
             client_partitions: Disruptions::default(),
+            backup_bucket: BackupBucket::new(&runtime, &config.store),
             hosts: Mutex::new([CLIENT_HOST.to_owned()].into()),
             crashed_replicas: Mutex::default(),
             copy_knowledge: Mutex::default(),
@@ -261,6 +265,7 @@ impl Cluster {
         config.nbd_address = node.address.clone();
         config.cluster.failure_domain = Some(node.failure_domain.clone());
         let environment = Environment {
+            backup_connector: Some(self.backup_bucket.clone()),
             runtime: process.get_runtime(),
             backend: node.shards.clone(),
             network: self.network.get_host_network(&node.name),

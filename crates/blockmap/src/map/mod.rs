@@ -7,6 +7,7 @@ mod diff;
 mod lookup;
 mod prefetch;
 mod segment_writer;
+mod stored_items;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ pub use self::diff::{Difference, diff_roots, diff_window, walk_root};
 pub use self::lookup::find_blocks;
 pub(crate) use self::lookup::{PageAccess, visit_blocks};
 pub use self::prefetch::prefetch_upper_pages;
+pub use self::stored_items::read_stored_items;
 pub use self::table::read_segment_table;
 pub use self::unmapped::{copy_blocks, write_unmapped_blocks};
 pub use self::write::write_root;

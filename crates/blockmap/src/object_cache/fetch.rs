@@ -9,8 +9,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::Shared;
+use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use snapdisk_format::{EntryNumber, Location, ObjectId, keys};
 use snapdisk_records::ObjectError;
@@ -33,6 +34,11 @@ const HEADROOM_BYTES: u32 = MAX_GET_BYTES;
 /// that GET for as long.
 const REJECTION_PROBE_INTERVAL: Duration = Duration::from_secs(3);
 const REJECTION_DELAY: Duration = Duration::from_millis(100);
+
+/// Provides ranges of segments instead of the store. The reader verifies them.
+pub trait ExtentSource: Send + Sync {
+    fn read_extent(&self, extent: Location) -> BoxFuture<'_, Result<Bytes, ObjectError>>;
+}
 
 pub(super) type PendingFetch = Shared<Task<Result<Extent, ObjectError>>>;
 
@@ -251,6 +257,10 @@ impl ObjectCache {
         extent: Location,
         kind: FetchKind,
     ) -> Result<Extent, ObjectError> {
+        if let Some(source) = &self.extent_source {
+            let bytes = source.read_extent(extent).await?;
+            return Ok(Extent::new(extent.object, extent.offset, bytes));
+        }
         let range = extent.offset.into()..get_end(extent).max(u64::from(extent.offset) + 1);
         let direct_store = self.direct_store.as_deref().filter(|_| !self.can_fill_caches());
         let store = direct_store.unwrap_or(&self.shared.store);

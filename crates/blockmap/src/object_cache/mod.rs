@@ -40,6 +40,7 @@ pub use self::config::ObjectCacheConfig;
 use self::disk::DiskCache;
 use self::disk_ring::DiskContext;
 use self::extent::Extent;
+pub use self::fetch::ExtentSource;
 use self::fetch::Fetcher;
 use self::memory::{MemoryCache, MemoryCapacities};
 use self::peer_fetch::PeerFetcher;
@@ -82,6 +83,8 @@ pub struct ObjectCache {
     direct_store: Option<Arc<Store>>,
     /// Returns whether writes or a call wait for this view's checkpoint. `None` for other views.
     is_urgent: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
+    /// Replaces the store and the fetch budgets for reads. Only with `CachePolicy::Bypass`.
+    extent_source: Option<Arc<dyn ExtentSource>>,
     /// Whose share of the fetch budgets the reads use. The default is the server's own work.
     tenant: TenantId,
     /// Multiplies the number of pages or blocks that an operation on a map reads at once.
@@ -174,6 +177,7 @@ impl ObjectCache {
             upload_store: None,
             direct_store: None,
             is_urgent: None,
+            extent_source: None,
             tenant: TenantId::default(),
             batch_factor: 1,
             request_limiter: None,
@@ -220,6 +224,11 @@ impl ObjectCache {
     pub fn limit_retries(&self) -> Self {
         let store = Some(Arc::new(self.shared.store.limit_retries()));
         Self { upload_store: store.clone(), direct_store: store, ..self.clone() }
+    }
+
+    /// Like [`Self::bypass_caches`], but reads from `source`. The caller bounds the memory of its reads.
+    pub fn read_from_source(&self, source: Arc<dyn ExtentSource>) -> Self {
+        Self { extent_source: Some(source), ..self.bypass_caches() }
     }
 
     /// Returns a view whose reads use the caches but add nothing to them, for background work.

@@ -382,6 +382,15 @@ impl ObjectCache {
         read.read_items(locations.iter().copied().zip(0..)).await.map(drop)
     }
 
+    /// Passes the stored bytes of each location to `verify`, with its index, until it accepts them.
+    pub(crate) async fn read_verified(
+        &self,
+        locations: impl Iterator<Item = Location> + Send,
+        verify: impl FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send,
+    ) -> Result<(), ObjectError> {
+        Read::new(self, 1, verify).read_items(locations.zip(0..)).await.map(drop)
+    }
+
     /// Returns a page if it is in the cache of decoded pages.
     pub(crate) fn get_cached_page<P: Page + Send + Sync + 'static>(
         &self,
@@ -435,6 +444,10 @@ impl ObjectCache {
         if !self.can_fill_caches() {
             if let Some(limiter) = &self.request_limiter {
                 limiter.acquire_tokens_with_burst(1, REQUEST_BURST).await;
+            }
+            // An outage of another store must not use up the budget of checkpoints.
+            if self.extent_source.is_some() {
+                return self.get_extent(extent, FetchKind::Demand).await;
             }
             // These reads are background work, which must not queue ahead of clients.
             let tenant = self.get_tenant(extent.object);

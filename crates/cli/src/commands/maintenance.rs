@@ -64,7 +64,7 @@ pub async fn run_check(arguments: CheckArguments, options: &ClientOptions) -> Re
     report_check_problems(report.problems).and(printed)
 }
 
-fn report_check_problems(problems: Vec<Problem>) -> Result<()> {
+pub(super) fn report_check_problems(problems: Vec<Problem>) -> Result<()> {
     let (unverified, damaged): (Vec<_>, Vec<_>) =
         problems.into_iter().partition(|problem| problem.is_unverified);
     match (
@@ -90,7 +90,7 @@ pub async fn run_schedules(options: &ClientOptions) -> Result<()> {
     report_problems("scheduled snapshots failed", &report.problems).and(printed)
 }
 
-fn show_progress(label: &str) -> Result<impl Fn(Progress)> {
+pub(super) fn show_progress(label: &str) -> Result<impl Fn(Progress)> {
     let bar = create_progress_bar(label, "{pos}/{len} volumes", 0)?;
     Ok(move |progress: Progress| {
         bar.set_length(progress.total_volume_count);
@@ -98,11 +98,11 @@ fn show_progress(label: &str) -> Result<impl Fn(Progress)> {
     })
 }
 
-fn format_objects(count: u64, bytes: u64) -> String {
+pub(super) fn format_objects(count: u64, bytes: u64) -> String {
     format!("{count} objects, {}", format_size(bytes))
 }
 
-fn report_problems(summary: &str, problems: &[Problem]) -> Result<()> {
+pub(super) fn report_problems(summary: &str, problems: &[Problem]) -> Result<()> {
     if problems.is_empty() {
         return Ok(());
     }

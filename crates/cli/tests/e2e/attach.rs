@@ -1,6 +1,7 @@
 //! `snapdisk attach`, with a socket and with the kernel's NBD client.
 
 mod agent;
+mod backups;
 mod deleted_snapshots;
 mod device;
 mod device_operations;

@@ -2,6 +2,7 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, clippy::unwrap_used)]
 
 mod attach;
+mod backups;
 mod bench;
 mod bucket_copies;
 mod dev_command;

@@ -132,6 +132,7 @@ impl Manifest {
             last_collection: _,
             compaction_bound: _,
             origin,
+            restored_from,
             schedule: _,
             request_ids: _,
             refused_request_ids: _,
@@ -151,6 +152,7 @@ impl Manifest {
             snapshots,
             last_snapshot_id,
             origin,
+            restored_from,
             ..Self::new(id, name, state)
         }
     }

@@ -29,6 +29,7 @@ use crate::admission::{CallAdmission, CallSubject};
 use crate::export_uri::format_export_uri;
 use crate::grant_scope::GrantScope;
 use crate::listing::VolumeLister;
+use crate::operations::restored_exports::find_unreset_restore;
 
 /// LIST stops after this many names, because each costs a store request.
 const MAX_LISTED_COUNT: usize = 1000;
@@ -204,8 +205,9 @@ impl ClientService {
             )?;
             let content_token = bare_name.find_content_token(&manifest)?;
             let copy_id = self.context.cluster.bucket_copy.find_unreset_copy().await?;
+            let copy_id = copy_id.or(find_unreset_restore(&self.node.store, &manifest).await?);
             if copy_id.is_some() && record.as_ref().is_none_or(|it| it.reset_copy_id != copy_id) {
-                let cause = "the bucket is a restored or cloned copy (`snapdisk volume \
+                let cause = "the volume is in a restored or cloned copy (`snapdisk volume \
                              reset-export --after-restore` accepts all names), so a client of other \
                              content may reconnect";
                 return self.refuse_bare_name(name, &bare_name, &manifest, cause);

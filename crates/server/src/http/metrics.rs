@@ -101,6 +101,8 @@ fn write_gauges(writer: &mut MetricWriter<'_>, server: &ServerStatistics) -> fmt
         ("volumes", "Volumes that this server owns", server.volume_count as u64),
         ("connections", "NBD and gateway connections", server.connection_count as u64),
         ("overdue_snapshots", "Volumes whose scheduled snapshot is overdue", server.overdue_snapshot_count as u64),
+        ("backup_age_seconds", "Age of the cluster's last backup of all volumes", server.backups.age_seconds),
+        ("backup_interval_seconds", "Interval of the backup schedule, or 0", server.backups.interval_seconds),
         ("write_buffer_used_bytes", "Writes not yet in the store", engine.write_buffer_used_bytes),
         ("write_buffer_capacity_bytes", "Write buffer size", engine.write_buffer_capacity_bytes),
     ];

@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod attempt;
+mod backups;
 mod clock;
 mod cluster;
 mod error;
@@ -89,6 +90,7 @@ fn create_routes() -> OpenApiRouter<Server> {
         .merge(volumes::create_routes())
         .merge(snapshots::create_routes())
         .merge(tenants::create_routes())
+        .merge(backups::create_routes())
         .merge(cluster::create_routes())
 }
 

@@ -23,8 +23,9 @@ impl VolumeOperations {
         Ok(name.reset_record(runtime, store, request_id, is_repeatable, copy_id).await?)
     }
 
-    /// Permits the names that are refused only because the bucket is a copy.
+    /// Permits the names that are refused only because the bucket is a copy, or a backup was restored.
     pub async fn reset_exports_after_restore(&self) -> Result<(), ApiError> {
+        super::restored_exports::reset_restored_exports(&self.node.store).await?;
         Ok(self.bucket_copy.reset_unknown_clients().await?)
     }
 }

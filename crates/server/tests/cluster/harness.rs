@@ -23,6 +23,8 @@ use snapdisk_store::{
 };
 pub use snapdisk_volume::ConfirmationMode;
 
+use crate::backups::BackupBucket;
+
 pub const BLOCK_BYTES: u32 = 4096;
 pub const VOLUME_BYTES: u64 = 1 << 30;
 const STORE_LATENCY: Duration = Duration::from_millis(50);
@@ -48,6 +50,7 @@ pub struct Cluster {
     /// Empty unless the cluster is sharded. Then they replace `objects` and the nodes' own faults.
     pub shards: Vec<Arc<FaultyStore>>,
     pub store: Store,
+    pub backup_bucket: Arc<BackupBucket>,
     configure: fn(&mut ServerConfig),
     confirmation: ConfirmationMode,
     /// Applies to the servers that start from now on.
@@ -161,6 +164,7 @@ fn run_seed_with_timeout(
             network: SimulatedNetwork::new(&simulation, NetworkConfig::default()),
             store: Store::new(runtime.clone(), backend, StoreConfig::default()),
             nodes: Vec::new(),
+            backup_bucket: BackupBucket::new(&runtime),
             runtime: runtime.clone(),
             simulation,
             objects,
@@ -274,6 +278,7 @@ impl Cluster {
                 .is_some()
                 .then(|| self.get_replica_file(index) as _),
             disk: None,
+            backup_connector: Some(self.backup_bucket.clone()),
         };
         let result = process.run_task(Server::start(config, environment)).await.unwrap();
         Ok(Node {

@@ -4,6 +4,7 @@
 
 mod abandoned_writes;
 mod admission;
+mod backups;
 mod bandwidth;
 mod bucket_copies;
 mod compaction;

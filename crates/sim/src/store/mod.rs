@@ -5,6 +5,7 @@
 //!           (one of each per server)                           (shared)
 //! ```
 
+mod backup_bucket;
 mod damage;
 mod invariants;
 mod loss_age;
@@ -14,6 +15,7 @@ mod shards;
 mod trigger;
 mod wrong_bodies;
 
+pub use self::backup_bucket::BackupBucket;
 pub use damage::DamagingStore;
 pub use monitor::MonitoredStore;
 pub use shards::VirtualShards;

@@ -2,6 +2,7 @@
 
 mod admin;
 mod attached_forks;
+mod backups;
 mod bucket_rollback;
 mod capture;
 mod client_partition;

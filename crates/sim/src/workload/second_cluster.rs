@@ -73,6 +73,7 @@ impl Workload {
         let mut config = self.cluster.config.server.clone();
         (config.name, config.nbd_address) = (host.to_owned(), host.to_owned());
         let environment = Environment {
+            backup_connector: None,
             runtime: process.get_runtime(),
             backend,
             network: self.cluster.network.get_host_network(host),

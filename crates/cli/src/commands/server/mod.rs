@@ -1,5 +1,6 @@
 //! `snapdisk server`.
 
+mod backup_connector;
 mod copy_positions;
 mod memory_monitor;
 mod revocations;
@@ -123,6 +124,10 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
         authenticator,
         disk,
         replica_file,
+        backup_connector: Some(Arc::new(backup_connector::S3Connector {
+            store_config: settings.create_s3_config()?,
+            store_endpoint: settings.store_endpoint.iter().flatten().next().cloned(),
+        })),
     };
     // This can wait for the store, and for the leases of earlier servers.
     let server = extend_start_timeout(Server::start(config, environment)).await?;

@@ -32,6 +32,10 @@ tests:
       - { series: 'snapdisk_events_total{instance="healthy", event="background_collection_failed"}', values: "0 3x240" }
       - { series: 'snapdisk_overdue_snapshots{instance="failing"}', values: "0 2x240" }
       - { series: 'snapdisk_overdue_snapshots{instance="healthy"}', values: "0 5x10 0x240" }
+      - { series: 'snapdisk_backup_age_seconds{instance="failing"}', values: "0+60x240" }
+      - { series: 'snapdisk_backup_age_seconds{instance="healthy"}', values: "0+60x240" }
+      - { series: 'snapdisk_backup_interval_seconds{instance="failing"}', values: "3600x240" }
+      - { series: 'snapdisk_backup_interval_seconds{instance="healthy"}', values: "3600x110 0x130" }
       - { series: 'snapdisk_replicated_volumes{instance="failing"}', values: "3x240" }
       - { series: 'snapdisk_replicated_volumes{instance="healthy"}', values: "3x240" }
       - { series: 'snapdisk_has_replica_set{instance="failing"}', values: "0x60 1x180" }
@@ -70,6 +74,7 @@ tests:
           - { labels: '{instance="failing", alertname="SnapdiskCheckpointFailing"}', value: 1 }
           - { labels: '{instance="failing", alertname="SnapdiskCollectionFailing"}', value: 1 }
           - { labels: '{instance="failing", alertname="SnapdiskSnapshotsOverdue"}', value: 1 }
+          - { labels: '{instance="failing", alertname="SnapdiskBackupOverdue"}', value: 1 }
           - { labels: '{instance="failing", alertname="SnapdiskNoReplicaSet"}', value: 1 }
           - { labels: '{instance="failing", alertname="SnapdiskCommitsFallBack"}', value: 1 }
           - { labels: '{instance="failing", alertname="SnapdiskWritesNotInStore"}', value: 1 }

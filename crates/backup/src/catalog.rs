@@ -1,0 +1,171 @@
+//! The rules of a location's catalog, which order runs against prunes without a clock or a lock.
+//!
+//! A run references only its own objects, and those of backups that were not retired at some time
+//! while it was open. A retired backup stays in the catalog until those runs have ended. A run becomes
+//! a backup only while it is open. So no later catalog references an object that one read of the
+//! catalog shows to be garbage, and a prune can pause for any time.
+
+use snapdisk_api::{ApiError, BackupInfo, ErrorCode};
+use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_record, swap_record};
+use snapdisk_runtime::Runtime;
+
+use crate::format::{Backup, CATALOG_KEY, Catalog, INDEXES_PREFIX, Run, RunNumber, Scope};
+use crate::location::LocationClient;
+
+const MAX_ENTRY_COUNT: usize = 10_000;
+
+impl Catalog {
+    /// Returns the backups that users see, oldest first.
+    pub fn iterate_live_backups(&self) -> impl DoubleEndedIterator<Item = &Backup> {
+        self.backups.iter().filter(|backup| backup.retired_after_run.is_none())
+    }
+
+    pub fn is_run_open(&self, number: RunNumber) -> bool {
+        self.open_runs.iter().any(|run| run.number == number)
+    }
+
+    /// Returns the number of the open run of `scope`, which it opens if there is none.
+    pub fn join_run(
+        &mut self,
+        scope: Scope,
+        is_full: bool,
+        started_at_unix_seconds: u64,
+    ) -> Result<RunNumber, ApiError> {
+        let mut runs = self.open_runs.iter_mut();
+        if let Some(run) = runs.find(|run| (run.scope, run.is_full) == (scope, is_full)) {
+            run.started_at_unix_seconds = started_at_unix_seconds;
+            return Ok(run.number);
+        }
+        if self.backups.len() + self.open_runs.len() >= MAX_ENTRY_COUNT {
+            let message = format!("the location has {MAX_ENTRY_COUNT} backups; prune some");
+            return Err(ApiError::new(ErrorCode::LimitExceeded, message));
+        }
+        self.last_run += 1;
+        self.open_runs.push(Run { number: self.last_run, scope, is_full, started_at_unix_seconds });
+        Ok(self.last_run)
+    }
+
+    /// Does nothing if the run has ended, since a prune may then have deleted its objects.
+    pub fn complete_run(&mut self, backup: &Backup) {
+        if self.is_run_open(backup.number) {
+            self.open_runs.retain(|run| run.number != backup.number);
+            self.backups.push(backup.clone());
+        }
+    }
+
+    /// Retires the backups and ends the runs that `is_selected` accepts. Then drops each retired backup
+    /// that no open run can reference.
+    pub fn remove_entries(&mut self, is_selected: impl Fn(RunNumber) -> bool) {
+        self.open_runs.retain(|run| !is_selected(run.number));
+        for backup in self.backups.iter_mut().filter(|backup| is_selected(backup.number)) {
+            backup.retired_after_run.get_or_insert(self.last_run);
+        }
+        let first_open_run = self.open_runs.iter().map(|run| run.number).min();
+        self.backups.retain(|backup| {
+            backup.retired_after_run.is_none_or(|last| first_open_run.is_some_and(|it| it <= last))
+        });
+    }
+
+    /// Reports whether the objects that run `number` wrote are garbage unless a backup references them.
+    pub fn has_run_ended(&self, number: RunNumber) -> bool {
+        number <= self.last_run && !self.is_run_open(number)
+    }
+}
+
+impl Backup {
+    pub fn describe_backup(&self) -> BackupInfo {
+        BackupInfo {
+            id: self.number,
+            cluster: format!("{:016x}", self.scope.cluster),
+            has_all_volumes: self.scope.selection.is_none(),
+            started_at_unix_seconds: self.started_at_unix_seconds,
+            completed_at_unix_seconds: self.completed_at_unix_seconds,
+            volume_count: self.volume_count,
+            snapshot_count: self.snapshot_count,
+            omitted_volume_count: self.omitted_volume_count,
+            transferred_bytes: self.transferred_bytes,
+        }
+    }
+}
+
+impl LocationClient {
+    /// Returns an empty catalog for a location without one.
+    pub async fn read_catalog(&self) -> Result<Catalog, ObjectError> {
+        let stored = read_record(&self.store, CATALOG_KEY).await?;
+        Ok(stored.map(|stored| stored.value).unwrap_or_default())
+    }
+
+    /// Returns a stored catalog that the idempotent `edit` leaves unchanged, or its stored result.
+    pub async fn edit_catalog(
+        &self,
+        runtime: &Runtime,
+        mut edit: impl FnMut(&mut Catalog) -> Result<(), ApiError>,
+    ) -> Result<Catalog, ApiError> {
+        let mut stored = self.read_catalog_for_edit().await?;
+        loop {
+            let current = stored.as_deref().cloned().unwrap_or_default();
+            let mut next = current.clone();
+            edit(&mut next)?;
+            if next == current {
+                return Ok(current);
+            }
+            next.commit_id = runtime.random_u64();
+            let etag = stored.as_ref().map(|stored| &stored.etag);
+            match swap_record(&self.store, CATALOG_KEY, etag, next).await? {
+                SwapOutcome::Applied(applied) => return Ok(applied.value),
+                SwapOutcome::Superseded(other) => stored = Some(other),
+            }
+        }
+    }
+
+    /// A new catalog would repeat the numbers of a lost one, and make all of its backups garbage.
+    async fn read_catalog_for_edit(&self) -> Result<Option<Versioned<Catalog>>, ObjectError> {
+        if let Some(stored) = read_record(&self.store, CATALOG_KEY).await? {
+            return Ok(Some(stored));
+        }
+        let has_index = !self.store.list_page(INDEXES_PREFIX, None).await?.objects.is_empty();
+        match read_record(&self.store, CATALOG_KEY).await? {
+            None if has_index => Err(ObjectError::Missing { key: CATALOG_KEY.to_owned() }),
+            stored => Ok(stored),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SCOPE: Scope = Scope { cluster: 1, selection: None };
+
+    fn create_backup(number: RunNumber) -> Backup {
+        Backup {
+            number,
+            scope: SCOPE,
+            index_id: 0,
+            request_id: 0,
+            started_at_unix_seconds: 0,
+            completed_at_unix_seconds: 0,
+            volume_count: 0,
+            snapshot_count: 0,
+            omitted_volume_count: 0,
+            transferred_bytes: 0,
+            retired_after_run: None,
+        }
+    }
+
+    #[test]
+    fn retired_backup_stays_until_the_runs_that_may_reference_it_have_ended() {
+        let mut catalog = Catalog::default();
+        assert_eq!(catalog.join_run(SCOPE, false, 0), Ok(1));
+        catalog.complete_run(&create_backup(1));
+        assert_eq!(catalog.join_run(SCOPE, false, 0), Ok(2));
+        assert_eq!(catalog.join_run(SCOPE, false, 0), Ok(2));
+        catalog.remove_entries(|number| number == 1);
+        assert_eq!((catalog.backups.len(), catalog.iterate_live_backups().count()), (1, 0));
+        assert_eq!(catalog.join_run(SCOPE, true, 0), Ok(3));
+        catalog.remove_entries(|number| number == 2);
+        catalog.complete_run(&create_backup(2));
+        assert_eq!(catalog.backups, []);
+        assert_eq!([1, 2, 3, 4].map(|it| catalog.has_run_ended(it)), [true, true, false, false]);
+    }
+}

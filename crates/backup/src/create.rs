@@ -1,0 +1,313 @@
+//! The coordinator of a backup: it plans which volumes have changed, and completes the run.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use snapdisk_api::{ApiError, BackupReport, CreateBackupRequest, ErrorCode, Problem, RequestId};
+use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord};
+use snapdisk_format::{SnapshotId, VolumeId};
+use snapdisk_records::{ObjectError, list_complete_index, read_required_record};
+
+use crate::Context;
+use crate::dispatch::{
+    Dispatcher, ReportProgress, TaskDistributor, describe_problem, validate_names,
+};
+use crate::family::plan_levels;
+use crate::format::{Backup, Catalog, Index, IndexEntry, RecordId, RunNumber, Scope};
+use crate::location::{Access, LocationClient};
+use crate::tasks::copy::CopyTask;
+use crate::tasks::scan::{ScanTask, ScannedVolume};
+use crate::tenants::read_quotas;
+
+/// Each further attempt requires that another request has completed the run, or a prune has ended it.
+const MAX_ATTEMPT_COUNT: u32 = 3;
+/// Bounds the search for each volume's latest record among the backups of single volumes.
+const MAX_BASE_COUNT: usize = 256;
+
+/// Continues the open run with the same volumes, if there is one. A repetition of `request_id`
+/// returns the backup that it has completed.
+pub async fn create_backup(
+    context: &Context,
+    distributor: &dyn TaskDistributor,
+    request_id: RequestId,
+    request: CreateBackupRequest,
+    report_progress: ReportProgress<'_>,
+) -> Result<BackupReport, ApiError> {
+    context.require_active_format()?;
+    let names = validate_names(&request.volumes)?;
+    let location = context.locations.open_location(&request.location, Access::Write).await?;
+    let selection = xxhash_rust::xxh3::xxh3_64(names.join("/").as_bytes());
+    let selection = (!names.is_empty()).then_some(selection);
+    let scope = Scope { cluster: context.read_cluster_id().await?, selection };
+    let dispatcher =
+        Dispatcher::new(distributor, &request.location, Access::Write, report_progress);
+    let mut coordinator = Coordinator {
+        context,
+        location: &location,
+        request: &request,
+        request_id,
+        names,
+        scope,
+        dispatcher,
+    };
+    let attempts = async {
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            if let Some(report) = coordinator.attempt_backup().await? {
+                return Ok(report);
+            }
+            context.runtime.mark_coverage("backup_run_ended_by_other_request");
+        }
+        let message = "other requests have completed or pruned this backup's run repeatedly";
+        Err(ApiError::new(ErrorCode::Unavailable, message))
+    };
+    let report = location.run_until_outage(attempts).await?;
+    if let Some(backup) = report.backup.as_ref().filter(|backup| backup.has_all_volumes) {
+        context.record_backup(&request.location, backup).await;
+    }
+    Ok(report)
+}
+
+struct Coordinator<'a> {
+    context: &'a Context,
+    location: &'a LocationClient,
+    request: &'a CreateBackupRequest,
+    request_id: RequestId,
+    names: Vec<String>,
+    scope: Scope,
+    dispatcher: Dispatcher<'a>,
+}
+
+/// The cluster's volumes, as read after the request.
+#[derive(Default)]
+struct Scan {
+    volumes: BTreeMap<VolumeId, ScannedVolume>,
+    /// The other volumes are ancestors of these.
+    selected: BTreeSet<VolumeId>,
+    problems: Vec<Problem>,
+}
+
+impl Scan {
+    fn find_parent(&self, id: VolumeId) -> Option<VolumeId> {
+        Some(self.volumes.get(&id)?.origin?.volume)
+    }
+}
+
+#[derive(Default)]
+struct Copies {
+    entries: BTreeMap<VolumeId, IndexEntry>,
+    transferred_bytes: u64,
+    problems: Vec<Problem>,
+}
+
+impl Coordinator<'_> {
+    /// Returns `None` if the run has ended without this attempt.
+    async fn attempt_backup(&mut self) -> Result<Option<BackupReport>, ApiError> {
+        let (context, location) = (self.context, self.location);
+        let started_at_unix_seconds = context.get_unix_seconds();
+        // A wrong name must not leave an open run.
+        let scan = self.scan_volumes().await?;
+        let mut run = 0;
+        let join_run = |catalog: &mut Catalog| {
+            if self.find_own_report(catalog).is_none() {
+                run = catalog.join_run(self.scope, self.request.full, started_at_unix_seconds)?;
+            }
+            Ok(())
+        };
+        let catalog = location.edit_catalog(&context.runtime, join_run).await?;
+        if let Some(report) = self.find_own_report(&catalog) {
+            return Ok(Some(report));
+        }
+        let Copies { entries, transferred_bytes, problems } =
+            self.copy_volumes(&catalog, run, scan).await?;
+        if !problems.is_empty() && !self.request.omit_failed {
+            // A prune may have deleted the objects of an ended run, which then caused the problems.
+            let is_open = location.read_catalog().await?.is_run_open(run);
+            return Ok(is_open.then_some(BackupReport { backup: None, problems }));
+        }
+        let ClusterRecord { settings, settings_source, .. } =
+            read_required_record(&context.store, CLUSTER_RECORD_KEY).await?.value;
+        let index = Index {
+            settings,
+            is_retention_unknown: settings_source.is_retention_unknown(),
+            tenants: read_quotas(context, &entries, self.names.is_empty()).await?,
+            volumes: remove_duplicate_names(entries.into_values().collect()),
+        };
+        let named = || index.volumes.iter().filter(|entry| entry.name.is_some());
+        let mut backup = Backup {
+            number: run,
+            scope: self.scope,
+            index_id: context.runtime.random_u64(),
+            request_id: self.request_id.0,
+            started_at_unix_seconds,
+            completed_at_unix_seconds: context.get_unix_seconds(),
+            volume_count: named().count() as u64,
+            snapshot_count: named().map(|entry| entry.snapshot_count).sum(),
+            omitted_volume_count: problems.len() as u64,
+            transferred_bytes,
+            retired_after_run: None,
+        };
+        backup.transferred_bytes += location.create_object(&backup.get_index_key(), &index).await?;
+        let complete_run = |catalog: &mut Catalog| {
+            catalog.complete_run(&backup);
+            Ok(())
+        };
+        let catalog = location.edit_catalog(&context.runtime, complete_run).await?;
+        Ok(self.find_own_report(&catalog).map(|report| BackupReport { problems, ..report }))
+    }
+
+    fn find_own_report(&self, catalog: &Catalog) -> Option<BackupReport> {
+        let identity = (self.request_id.0, self.scope);
+        let backup = catalog.backups.iter().find(|it| (it.request_id, it.scope) == identity)?;
+        Some(BackupReport { backup: Some(backup.describe_backup()), problems: Vec::new() })
+    }
+
+    async fn scan_volumes(&mut self) -> Result<Scan, ApiError> {
+        let (names, tasks): (Vec<_>, Vec<_>) = if self.names.is_empty() {
+            let entries = list_complete_index(&self.context.store).await?.into_iter();
+            entries.map(|it| (it.name.clone(), ScanTask::IndexEntry(it.name, it.volume))).unzip()
+        } else {
+            self.names.iter().map(|name| (name.clone(), ScanTask::Name(name.clone()))).unzip()
+        };
+        self.dispatcher.start_progress(tasks.len());
+        self.dispatcher.stop_progress();
+        let mut scan = Scan::default();
+        for (name, result) in names.into_iter().zip(self.dispatcher.run_tasks(tasks).await?) {
+            match result {
+                Ok(Some(volume)) if !volume.is_temporary => {
+                    scan.selected.insert(volume.id);
+                    scan.volumes.insert(volume.id, volume);
+                }
+                Ok(_) if self.names.is_empty() => {}
+                Ok(_) => return Err(create_missing_volume_error(&name)),
+                Err(error) => scan.problems.push(describe_problem(name, error)),
+            }
+        }
+        // A single volume shares no ancestor, and the forks of an unreadable one copy what they inherit.
+        let mut children = Vec::from_iter(scan.selected.iter().copied());
+        while scan.selected.len() > 1 && !children.is_empty() {
+            let mut parents =
+                BTreeSet::from_iter(children.drain(..).filter_map(|id| scan.find_parent(id)));
+            parents.retain(|parent| !scan.volumes.contains_key(parent));
+            let tasks = parents.into_iter().map(ScanTask::Ancestor).collect();
+            for volume in self.dispatcher.run_tasks(tasks).await?.into_iter().flatten().flatten() {
+                children.push(volume.id);
+                scan.volumes.insert(volume.id, volume);
+            }
+        }
+        Ok(scan)
+    }
+
+    async fn copy_volumes(
+        &mut self,
+        catalog: &Catalog,
+        run: RunNumber,
+        mut scan: Scan,
+    ) -> Result<Copies, ApiError> {
+        let (bases, run_records) =
+            futures::try_join!(self.read_bases(catalog), self.list_run_records(run))?;
+        let mut copies =
+            Copies { problems: std::mem::take(&mut scan.problems), ..Copies::default() };
+        let find_known_parent =
+            |id| scan.find_parent(id).filter(|it| scan.volumes.contains_key(it));
+        let levels = plan_levels(&scan.selected, find_known_parent);
+        let mut fork_sources = BTreeMap::<VolumeId, BTreeSet<SnapshotId>>::new();
+        for origin in levels.iter().flatten().filter_map(|id| scan.volumes[id].origin) {
+            fork_sources.entry(origin.volume).or_default().insert(origin.snapshot);
+        }
+        self.dispatcher.start_progress(levels.iter().map(Vec::len).sum());
+        for level in levels {
+            let mut tasks = Vec::new();
+            for volume in level {
+                let is_selected = scan.selected.contains(&volume);
+                let fork_sources = fork_sources.remove(&volume).unwrap_or_default();
+                let unchanged = bases.get(&volume).filter(|base| {
+                    (base.name.is_some(), &base.fork_sources) == (is_selected, &fork_sources)
+                        && (!is_selected || scan.volumes[&volume].digest == Some(base.digest))
+                });
+                if let Some(entry) = unchanged {
+                    copies.entries.insert(volume, entry.clone());
+                    self.dispatcher.add_completed_volumes(1);
+                    continue;
+                }
+                let base = run_records.get(&volume).or(bases.get(&volume).map(|it| &it.record));
+                let parent = scan.find_parent(volume);
+                let parent = parent.and_then(|id| copies.entries.get(&id).or(bases.get(&id)));
+                let (base, parent) = (base.copied(), parent.map(|entry| entry.record));
+                tasks.push(CopyTask { run, volume, is_selected, fork_sources, base, parent });
+            }
+            let volumes = Vec::from_iter(tasks.iter().map(|task| task.volume));
+            for (id, result) in volumes.into_iter().zip(self.dispatcher.run_tasks(tasks).await?) {
+                let (name, is_selected) = (&scan.volumes[&id].name, scan.selected.contains(&id));
+                let is_requested = is_selected && !self.names.is_empty();
+                match result {
+                    Ok(copied) if is_requested && copied.entry.name.is_none() => {
+                        let error = create_missing_volume_error(name);
+                        copies.problems.push(describe_problem(name, error));
+                    }
+                    Ok(copied) => {
+                        copies.transferred_bytes += copied.transferred_bytes;
+                        copies.entries.insert(id, copied.entry);
+                    }
+                    Err(error) if is_selected => {
+                        copies.problems.push(describe_problem(name, error))
+                    }
+                    Err(error) => tracing::warn!(%id, %error, "cannot copy the sources of forks"),
+                }
+            }
+        }
+        Ok(copies)
+    }
+
+    /// Returns each volume's entry in the newest backup that has it. `catalog` must list this run as open.
+    async fn read_bases(
+        &self,
+        catalog: &Catalog,
+    ) -> Result<BTreeMap<VolumeId, IndexEntry>, ObjectError> {
+        let mut bases = BTreeMap::<VolumeId, IndexEntry>::new();
+        let backups = catalog.iterate_live_backups().rev();
+        let backups = backups.filter(|it| it.scope.cluster == self.scope.cluster);
+        let max_count = if self.request.full { 0 } else { MAX_BASE_COUNT };
+        for backup in Vec::from_iter(backups.take(max_count)) {
+            let index: Index = match self.location.read_object(&backup.get_index_key()).await {
+                Err(error) if error.is_damage() => continue,
+                result => result?,
+            };
+            for entry in index.volumes {
+                let id = entry.record.get_volume();
+                if bases.get(&id).is_none_or(|newer| newer.name.is_none() && entry.name.is_some()) {
+                    bases.insert(id, entry);
+                }
+            }
+            let is_superset = backup.scope.selection.is_none() || backup.scope == self.scope;
+            if is_superset && backup.omitted_volume_count == 0 {
+                break;
+            }
+        }
+        Ok(bases)
+    }
+
+    /// Returns each volume's latest record from the earlier attempts of `run`.
+    async fn list_run_records(
+        &self,
+        run: RunNumber,
+    ) -> Result<BTreeMap<VolumeId, RecordId>, ObjectError> {
+        let prefix = RecordId::get_run_prefix(run);
+        let objects = self.location.store.list_unverified(&prefix, None, None).await?;
+        let ids = objects.iterate_found_objects().filter_map(|it| RecordId::parse_key(&it.key));
+        // The keys ascend by generation, and a later pair replaces an earlier one.
+        Ok(ids.map(|id| (id.get_volume(), id)).collect())
+    }
+}
+
+fn create_missing_volume_error(name: &str) -> ApiError {
+    ApiError::new(ErrorCode::NotFound, format!("volume {name} does not exist"))
+}
+
+/// A volume that was deleted during the backup can have the name of its successor. Either is a valid
+/// state of that name, and the other keeps only its role as a source of forks.
+fn remove_duplicate_names(mut entries: Vec<IndexEntry>) -> Vec<IndexEntry> {
+    let mut names = BTreeSet::new();
+    for entry in &mut entries {
+        entry.name.take_if(|name| !names.insert(name.clone()));
+    }
+    entries
+}

@@ -1,0 +1,146 @@
+//! Clients of backup locations. A request names a location, but never carries its credentials.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use snapdisk_api::{ApiError, BackupLocation, ErrorCode};
+use snapdisk_format::FORMAT_VERSION;
+use snapdisk_format::cluster::CLUSTER_RECORD_KEY;
+use snapdisk_format::envelope::Record;
+use snapdisk_records::{ObjectError, read_required_record};
+use snapdisk_runtime::Runtime;
+use snapdisk_store::{Shard, Store, StoreConfig, open_backend};
+use tokio::sync::OnceCell;
+
+const MAX_CACHED_CLIENT_COUNT: usize = 16;
+/// Below the API client's first timeout, so that the client of a listing learns the cause.
+const FIRST_RESPONSE_TIMEOUT: Duration = Duration::from_secs(4);
+const STORE_TEST_TIMEOUT: Duration = Duration::from_secs(60);
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(60);
+const OUTAGE_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Creates the client of a location, with this server's own credentials. Sends no request.
+pub trait BackupConnector: Send + Sync {
+    fn connect_location(&self, location: &BackupLocation) -> Result<Shard, ApiError>;
+}
+
+/// A reader sends no PUT, so it works with read-only credentials.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
+pub(crate) enum Access {
+    Read,
+    Write,
+}
+
+#[derive(Clone)]
+pub(crate) struct LocationClient {
+    runtime: Runtime,
+    /// For messages. Unlike the request's text, it cannot contain a secret.
+    pub name: String,
+    pub store: Store,
+}
+
+type ClientCell = Arc<OnceCell<LocationClient>>;
+
+pub(crate) struct Locations {
+    runtime: Runtime,
+    connector: Option<Arc<dyn BackupConnector>>,
+    clients: Mutex<BTreeMap<(BackupLocation, Access), ClientCell>>,
+}
+
+impl Locations {
+    pub fn new(runtime: Runtime, connector: Option<Arc<dyn BackupConnector>>) -> Self {
+        Self { runtime, connector, clients: Mutex::default() }
+    }
+
+    pub async fn open_location(
+        &self,
+        location: &BackupLocation,
+        access: Access,
+    ) -> Result<LocationClient, ApiError> {
+        let cell = {
+            let mut clients = self.clients.lock();
+            if clients.len() > MAX_CACHED_CLIENT_COUNT {
+                clients.clear();
+            }
+            clients.entry((location.clone(), access)).or_default().clone()
+        };
+        cell.get_or_try_init(|| Box::pin(self.create_client(location, access))).await.cloned()
+    }
+
+    async fn create_client(
+        &self,
+        location: &BackupLocation,
+        access: Access,
+    ) -> Result<LocationClient, ApiError> {
+        let runtime = &self.runtime;
+        let refuse = |message| ApiError::new(ErrorCode::FailedPrecondition, message);
+        let connector = self.connector.as_ref();
+        let connector = connector.ok_or_else(|| refuse("this server has no S3 client".into()))?;
+        let shard = connector.connect_location(location)?;
+        let name = shard.name.clone();
+        let refuse = |cause: String| refuse(format!("cannot use backup location {name}: {cause}"));
+        // A hedge would send a pack twice, and no client waits for these requests.
+        let config = StoreConfig { is_hedging_enabled: false, ..StoreConfig::default() };
+        let mut store = Store::new(runtime.clone(), shard.backend.clone(), config.clone());
+        match runtime.timeout(FIRST_RESPONSE_TIMEOUT, store.get(CLUSTER_RECORD_KEY)).await {
+            Ok(Ok(None)) => {}
+            Ok(Ok(Some(_))) => return Err(refuse("it is the store of a cluster".into())),
+            Ok(Err(error)) => return Err(refuse(error.to_string())),
+            Err(timeout) => {
+                let cause = store.get_outage().map(|outage| outage.last_error.to_string());
+                return Err(refuse(cause.unwrap_or_else(|| timeout.to_string())));
+            }
+        }
+        if access == Access::Write {
+            // The catalog needs conditional writes, which this tests.
+            let opening = open_backend(runtime, vec![shard], None);
+            let backend = runtime.timeout(STORE_TEST_TIMEOUT, opening).await;
+            let backend = backend.map_err(|timeout| refuse(timeout.to_string()))?;
+            let backend = backend.map_err(|error| refuse(error.to_string()))?;
+            store = Store::new(runtime.clone(), backend, config);
+        }
+        Ok(LocationClient { runtime: runtime.clone(), name, store: store.limit_retries() })
+    }
+}
+
+impl LocationClient {
+    /// Runs `job`, whose requests would outlast any outage of the location.
+    pub async fn run_until_outage<T>(
+        &self,
+        job: impl Future<Output = Result<T, ApiError>>,
+    ) -> Result<T, ApiError> {
+        let wait_for_outage = async {
+            self.runtime.sleep(OUTAGE_TIMEOUT).await;
+            loop {
+                match self.store.get_outage().filter(|it| it.duration >= OUTAGE_TIMEOUT) {
+                    Some(outage) => return outage.last_error,
+                    None => self.runtime.sleep(OUTAGE_POLL_INTERVAL).await,
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = Box::pin(job) => result,
+            cause = wait_for_outage => {
+                let name = &self.name;
+                let message = format!("backup location {name} has failed for {OUTAGE_TIMEOUT:?}: {cause}");
+                Err(ApiError::new(ErrorCode::Unavailable, message))
+            }
+        }
+    }
+
+    pub async fn read_object<T: Record>(&self, key: &str) -> Result<T, ObjectError> {
+        Ok(read_required_record(&self.store, key).await?.value)
+    }
+
+    /// Returns the size of the new object.
+    pub async fn create_object(&self, key: &str, value: &impl Record) -> Result<u64, ObjectError> {
+        let bytes = value.encode_with_version(key, FORMAT_VERSION);
+        self.store.create_immutable(key, bytes.clone()).await?;
+        Ok(bytes.len() as u64)
+    }
+}

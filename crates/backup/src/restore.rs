@@ -1,0 +1,227 @@
+//! The coordinator of a restore. A repetition skips the volumes that it has already created.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use snapdisk_api::{ApiError, ErrorCode, RestoreBackupReport, RestoreBackupRequest, validate_name};
+use snapdisk_format::VolumeId;
+use snapdisk_format::cluster::Settings;
+use snapdisk_format::manifest::RestoreOrigin;
+use snapdisk_records::{ObjectError, list_complete_index};
+
+use crate::Context;
+use crate::dispatch::{
+    Dispatcher, ReportProgress, TaskDistributor, describe_problem, validate_names,
+};
+use crate::family::plan_levels;
+use crate::format::Index;
+use crate::list::{Selection, select_volumes};
+use crate::location::{Access, LocationClient};
+use crate::tasks::restore::{ReleaseTask, RestoreTask};
+use crate::tasks::scan::ScanTask;
+
+/// The settings of another cluster, which a restore applies before it creates a volume.
+pub struct RestoredSettings {
+    pub settings: Settings,
+    /// Otherwise only the revoked credentials are added.
+    pub is_whole_cluster: bool,
+    pub is_retention_unknown: bool,
+}
+
+pub async fn restore_backup<F: Future<Output = Result<(), ApiError>>>(
+    context: &Context,
+    distributor: &dyn TaskDistributor,
+    request: RestoreBackupRequest,
+    apply_settings: impl FnOnce(RestoredSettings) -> F,
+    report_progress: ReportProgress<'_>,
+) -> Result<RestoreBackupReport, ApiError> {
+    context.require_active_format()?;
+    let names = validate_names(&request.volumes)?;
+    if let Some(new_name) = &request.new_name {
+        validate_name("volume", new_name)?;
+        if names.len() != 1 {
+            let message =
+                format!("new_name needs exactly one volume, but {} are named", names.len());
+            return Err(ApiError::new(ErrorCode::InvalidArgument, message));
+        }
+    }
+    let location = context.locations.open_location(&request.location, Access::Read).await?;
+    let selection =
+        location.run_until_outage(select_volumes(&location, request.backup, &names)).await?;
+    let is_other_cluster = selection.backup.scope.cluster != context.read_cluster_id().await?;
+    if is_other_cluster {
+        let reading = read_settings(context, &location, &selection, names.is_empty());
+        apply_settings(location.run_until_outage(reading).await?).await?;
+    }
+    let mut restorer = Restorer {
+        report: RestoreBackupReport {
+            backup: selection.backup.describe_backup(),
+            restored_volume_count: 0,
+            existing_volume_count: 0,
+            transferred_bytes: 0,
+            needs_export_reset: false,
+            problems: Vec::new(),
+        },
+        dispatcher: Dispatcher::new(distributor, &request.location, Access::Read, report_progress),
+        selection: &selection,
+        new_name: request.new_name.as_deref(),
+        restored_ids: BTreeMap::new(),
+    };
+    let pending = restorer.find_pending_volumes().await?;
+    crate::tenants::create_missing_tenants(
+        context,
+        &selection,
+        &pending,
+        names.is_empty() && is_other_cluster,
+    )
+    .await?;
+    // The export records of this cluster know nothing of the clients of the other's names.
+    let mut client_marker = None;
+    let keeps_names = request.new_name.as_ref().is_none_or(|name| names.contains(name));
+    if is_other_cluster && keeps_names && !pending.is_empty() {
+        let id = *client_marker.insert(context.runtime.random_u64());
+        let key = RestoreOrigin::get_client_marker_key(id);
+        context.store.create_immutable(&key, Bytes::new()).await.map_err(ObjectError::from)?;
+        restorer.report.needs_export_reset = true;
+    }
+    restorer.restore_volumes(&pending, client_marker).await?;
+    Ok(restorer.report)
+}
+
+async fn read_settings(
+    context: &Context,
+    location: &LocationClient,
+    selection: &Selection,
+    has_all_names: bool,
+) -> Result<RestoredSettings, ApiError> {
+    let Index { mut settings, is_retention_unknown, .. } = selection.index.clone();
+    // A credential that was revoked after this backup must stay revoked too.
+    let scope = selection.backup.scope;
+    let newest =
+        selection.catalog.iterate_live_backups().rfind(|it| it.scope.cluster == scope.cluster);
+    if let Some(newest) = newest.filter(|&newest| *newest != selection.backup) {
+        match location.read_object::<Index>(&newest.get_index_key()).await {
+            Ok(index) => settings.revoked_credentials.extend(index.settings.revoked_credentials),
+            Err(error) if error.is_damage() => {
+                tracing::warn!(%error, "cannot read the revoked credentials of the newest backup");
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+    // Another retention could expire the snapshots of the volumes that the cluster already has.
+    let is_whole_cluster = has_all_names
+        && scope.selection.is_none()
+        && list_complete_index(&context.store).await?.is_empty();
+    Ok(RestoredSettings { settings, is_whole_cluster, is_retention_unknown })
+}
+
+struct Restorer<'a> {
+    selection: &'a Selection,
+    new_name: Option<&'a str>,
+    dispatcher: Dispatcher<'a>,
+    /// The cluster's volume for each volume of the backup that has been restored.
+    restored_ids: BTreeMap<VolumeId, VolumeId>,
+    report: RestoreBackupReport,
+}
+
+impl Restorer<'_> {
+    fn find_name(&self, id: VolumeId) -> Option<String> {
+        let new_name = self.new_name.filter(|_| self.selection.selected.contains(&id));
+        new_name.map(str::to_owned).or_else(|| self.selection.entries[&id].name.clone())
+    }
+
+    fn create_origin(&self, volume: VolumeId, client_marker: Option<u64>) -> RestoreOrigin {
+        RestoreOrigin { backup: self.selection.backup.index_id, volume, client_marker }
+    }
+
+    /// Returns the selected volumes whose names are free. Also finds the parents of selected volumes
+    /// that an earlier request has restored.
+    async fn find_pending_volumes(&mut self) -> Result<BTreeSet<VolumeId>, ApiError> {
+        let selected = &self.selection.selected;
+        let mut ids = selected.clone();
+        ids.extend(selected.iter().filter_map(|&id| self.selection.find_parent(id)));
+        let named =
+            Vec::from_iter(ids.into_iter().filter_map(|id| Some((id, self.find_name(id)?))));
+        let tasks = named.iter().map(|(_, name)| ScanTask::Name(name.clone())).collect();
+        let mut pending = BTreeSet::new();
+        for ((id, name), result) in named.into_iter().zip(self.dispatcher.run_tasks(tasks).await?) {
+            let (origin, is_selected) = (self.create_origin(id, None), selected.contains(&id));
+            match result {
+                Ok(Some(found))
+                    if found.restored_from.is_some_and(|it| it.has_same_source(origin)) =>
+                {
+                    self.restored_ids.insert(id, found.id);
+                    self.report.existing_volume_count += u64::from(is_selected);
+                }
+                _ if !is_selected => {}
+                Ok(None) => _ = pending.insert(id),
+                Ok(Some(_)) => {
+                    let message = format!("volume {name} already exists");
+                    let error = ApiError::new(ErrorCode::AlreadyExists, message);
+                    self.report.problems.push(describe_problem(name, error));
+                }
+                Err(error) => self.report.problems.push(describe_problem(name, error)),
+            }
+        }
+        Ok(pending)
+    }
+
+    async fn restore_volumes(
+        &mut self,
+        pending: &BTreeSet<VolumeId>,
+        client_marker: Option<u64>,
+    ) -> Result<(), ApiError> {
+        let selection = self.selection;
+        let find_missing_parent =
+            |id| selection.find_parent(id).filter(|it| !self.restored_ids.contains_key(it));
+        let levels = plan_levels(pending, find_missing_parent);
+        self.dispatcher.start_progress(levels.iter().map(Vec::len).sum());
+        let mut temporary_ids = BTreeSet::new();
+        for level in levels {
+            let create_task = |id: VolumeId| {
+                let name = self.find_name(id).filter(|_| pending.contains(&id));
+                let parent = selection.find_parent(id).and_then(|parent| {
+                    Some((selection.entries[&parent].record, *self.restored_ids.get(&parent)?))
+                });
+                RestoreTask {
+                    record: selection.entries[&id].record,
+                    is_temporary: name.is_none(),
+                    name: name
+                        .unwrap_or(format!("restore-{:016x}-{id}", selection.backup.index_id)),
+                    origin: self.create_origin(id, client_marker),
+                    parent,
+                }
+            };
+            let tasks = Vec::from_iter(level.iter().copied().map(create_task));
+            let results = self.dispatcher.run_tasks(tasks.clone()).await?;
+            for (task, result) in tasks.into_iter().zip(results) {
+                match result {
+                    Ok(restored) => {
+                        self.restored_ids.insert(task.record.get_volume(), restored.id);
+                        self.report.restored_volume_count += u64::from(!task.is_temporary);
+                        self.report.transferred_bytes += restored.transferred_bytes;
+                        temporary_ids.extend(task.is_temporary.then_some(restored.id));
+                    }
+                    // Its forks copy what they inherit.
+                    Err(error) if task.is_temporary => {
+                        tracing::warn!(task.name, %error, "cannot restore the sources of forks");
+                    }
+                    Err(error) => self.report.problems.push(describe_problem(task.name, error)),
+                }
+            }
+        }
+        self.dispatcher.stop_progress();
+        self.release_fork_sources(temporary_ids).await
+    }
+
+    /// A source that is not released here expires.
+    async fn release_fork_sources(&mut self, mut ids: BTreeSet<VolumeId>) -> Result<(), ApiError> {
+        let has_sources = |id: &VolumeId| !self.selection.entries[id].fork_sources.is_empty();
+        ids.extend(self.restored_ids.iter().filter(|pair| has_sources(pair.0)).map(|pair| *pair.1));
+        let results = self.dispatcher.run_tasks(ids.into_iter().map(ReleaseTask).collect()).await?;
+        for error in results.into_iter().filter_map(Result::err) {
+            tracing::warn!(%error, "cannot delete the sources of restored forks");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,63 @@
+//! The coordinator of a verification, which reads only the backup.
+
+use std::collections::BTreeSet;
+
+use snapdisk_api::{ApiError, ErrorCode, Problem, VerifyBackupReport, VerifyBackupRequest};
+
+use crate::Context;
+use crate::dispatch::{
+    Dispatcher, ReportProgress, TaskDistributor, describe_problem, validate_names,
+};
+use crate::family::plan_levels;
+use crate::list::select_volumes;
+use crate::location::Access;
+use crate::tasks::verify::VerifyTask;
+
+pub async fn verify_backup(
+    context: &Context,
+    distributor: &dyn TaskDistributor,
+    request: VerifyBackupRequest,
+    report_progress: ReportProgress<'_>,
+) -> Result<VerifyBackupReport, ApiError> {
+    context.require_active_format()?;
+    let names = validate_names(&request.volumes)?;
+    let location = context.locations.open_location(&request.location, Access::Read).await?;
+    let selection =
+        location.run_until_outage(select_volumes(&location, request.backup, &names)).await?;
+    let levels = plan_levels(&selection.selected, |id| selection.find_parent(id));
+    let mut dispatcher =
+        Dispatcher::new(distributor, &request.location, Access::Read, report_progress);
+    dispatcher.start_progress(levels.iter().map(Vec::len).sum());
+    let mut report = VerifyBackupReport {
+        backup: selection.backup.describe_backup(),
+        volume_count: selection.selected.len() as u64,
+        verified_bytes: 0,
+        problems: Vec::new(),
+    };
+    let mut intact_volumes = BTreeSet::new();
+    for level in levels {
+        // The forks of a damaged volume are verified in full, so that each affected one is named.
+        let create_task = |id| {
+            let parent = selection.find_parent(id).filter(|it| intact_volumes.contains(it));
+            let parent = parent.map(|parent| selection.entries[&parent].record);
+            VerifyTask { record: selection.entries[&id].record, parent }
+        };
+        let tasks = level.iter().copied().map(create_task).collect();
+        for (id, result) in level.into_iter().zip(dispatcher.run_tasks(tasks).await?) {
+            match result {
+                Ok(verified_bytes) => {
+                    report.verified_bytes += verified_bytes;
+                    intact_volumes.insert(id);
+                }
+                Err(error) => {
+                    let name = selection.entries[&id].name.clone().unwrap_or(id.to_string());
+                    let is_unverified = error.code != ErrorCode::DataLoss;
+                    report
+                        .problems
+                        .push(Problem { is_unverified, ..describe_problem(name, error) });
+                }
+            }
+        }
+    }
+    Ok(report)
+}

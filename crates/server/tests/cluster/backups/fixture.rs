@@ -1,0 +1,222 @@
+//! A backup bucket, and volumes whose expected content the test knows.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use snapdisk_api::{
+    ApiError, BackupInfo, BackupLocation, BackupReport, CheckRequest, CreateBackupRequest,
+    CreateSnapshotRequest, DeleteVolumeRequest, GcRequest, PruneBackupsReport, PruneBackupsRequest,
+    RequestId, RestoreBackupReport, RestoreBackupRequest, VerifyBackupReport, VerifyBackupRequest,
+};
+use snapdisk_catalog::find_snapshot;
+use snapdisk_emulator::{FaultConfig, FaultyStore, MemoryStore};
+use snapdisk_format::export::compute_snapshot_token;
+use snapdisk_runtime::Runtime;
+use snapdisk_server::{BackupConnector, Server};
+use snapdisk_store::{Shard, Store, StoreConfig, open_backend};
+
+use crate::harness::{BLOCK_BYTES, Cluster, get_write_back_name};
+
+pub const LATENCY: Duration = Duration::from_millis(50);
+/// The tests write only to these first blocks of a volume.
+pub const BLOCK_COUNT: u64 = 1024;
+
+pub struct BackupBucket {
+    pub objects: Arc<MemoryStore>,
+    pub faults: Arc<FaultyStore>,
+}
+
+impl BackupBucket {
+    pub fn new(runtime: &Runtime) -> Arc<Self> {
+        let (objects, config) = (Arc::new(MemoryStore::new()), FaultConfig::with_latency(LATENCY));
+        let faults = Arc::new(FaultyStore::new(runtime.clone(), objects.clone(), config));
+        Arc::new(Self { objects, faults })
+    }
+
+    pub fn set_latency(&self, latency: Duration) {
+        self.faults.set_config(FaultConfig::with_latency(latency));
+    }
+
+    pub fn list_pack_keys(&self) -> Vec<String> {
+        self.objects.list_objects("backups/packs/").into_iter().map(|it| it.key).collect()
+    }
+}
+
+impl BackupConnector for BackupBucket {
+    fn connect_location(&self, location: &BackupLocation) -> Result<Shard, ApiError> {
+        Ok(Shard { name: location.url.clone(), backend: self.faults.clone() })
+    }
+}
+
+pub fn get_location() -> BackupLocation {
+    BackupLocation { url: "s3://backups".into(), ..Default::default() }
+}
+
+/// The generation that each written block has.
+pub type Content = BTreeMap<u64, u64>;
+
+/// Returns incompressible bytes, or zeros for generation 0.
+fn create_content_block(block: u64, generation: u64) -> Bytes {
+    let mut state = (block + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_mul(generation);
+    let create_word = |_| {
+        state ^= state << 13;
+        state ^= state >> 7;
+        state ^= state << 17;
+        state.to_le_bytes()
+    };
+    (0..BLOCK_BYTES / 8).flat_map(create_word).collect()
+}
+
+pub fn to_names(names: &[&str]) -> Vec<String> {
+    names.iter().map(|&name| name.to_owned()).collect()
+}
+
+/// Server 0 takes all calls and connections.
+impl Cluster {
+    pub fn create_request_id(&self) -> RequestId {
+        RequestId(self.runtime.random_u64())
+    }
+
+    pub async fn write_generation(
+        &self,
+        name: &str,
+        content: &mut Content,
+        blocks: Range<u64>,
+        generation: u64,
+    ) {
+        let client = self.connect(0, &get_write_back_name(&self.read_manifest(name).await)).await;
+        let write_block = |block| {
+            content.insert(block, generation);
+            client.write(block * u64::from(BLOCK_BYTES), create_content_block(block, generation))
+        };
+        join_all(Vec::from_iter(blocks.map(write_block)))
+            .await
+            .into_iter()
+            .for_each(|reply| drop(reply.unwrap()));
+        client.flush().await.unwrap();
+    }
+
+    /// `name` is `VOLUME` or `VOLUME@SNAPSHOT`.
+    pub async fn has_content(&self, name: &str, content: &Content) -> bool {
+        let export_name = match name.split_once('@') {
+            None => get_write_back_name(&self.read_manifest(name).await),
+            Some((volume, snapshot)) => {
+                let manifest = self.read_manifest(volume).await;
+                let id = find_snapshot(&manifest, snapshot).unwrap().id;
+                format!("{name}+{}", compute_snapshot_token(manifest.id, id))
+            }
+        };
+        let client = self.connect(0, &export_name).await;
+        let data = client.read(0, BLOCK_COUNT as u32 * BLOCK_BYTES).await.unwrap();
+        (0..).zip(data.chunks(BLOCK_BYTES as usize)).all(|(block, actual)| {
+            actual == create_content_block(block, content.get(&block).copied().unwrap_or(0))
+        })
+    }
+
+    pub async fn add_snapshot(&self, volume: &str, name: &str) {
+        let (id, volume) = (self.create_request_id(), volume.to_owned());
+        let request = CreateSnapshotRequest { name: name.into() };
+        let call = async move |it: Server| it.volumes.create_snapshot(id, &volume, request).await;
+        self.nodes[0].call(call).await.unwrap();
+    }
+
+    pub async fn add_fork(&self, source: &str, snapshot: Option<&str>, name: &str) {
+        let (id, source) = (self.create_request_id(), source.to_owned());
+        let request = snapdisk_api::ForkVolumeRequest {
+            name: name.into(),
+            snapshot: snapshot.map(str::to_owned),
+            ..Default::default()
+        };
+        let call = async move |it: Server| it.volumes.fork_volume(id, &source, request).await;
+        self.nodes[0].call(call).await.unwrap();
+    }
+
+    pub async fn remove_volume(&self, name: &str) {
+        let (id, name) = (self.create_request_id(), name.to_owned());
+        let request = DeleteVolumeRequest { with_snapshots: true, force: true };
+        let call = async move |it: Server| it.volumes.delete_volume(id, &name, request).await;
+        self.nodes[0].call(call).await.unwrap();
+    }
+
+    /// Runs `gc`, and requires that `check` then finds no problem.
+    pub async fn collect_and_check(&self) {
+        let call = async |server: Server| {
+            let gc = server.jobs.run_gc(GcRequest::default(), &|_| ()).await.unwrap();
+            let request = CheckRequest { volume: None, verify_data: true };
+            [gc.problems, server.jobs.run_check(request, &|_| ()).await.unwrap().problems].concat()
+        };
+        assert_eq!(self.nodes[0].call(call).await, []);
+    }
+
+    pub async fn request_backup(&self, request: CreateBackupRequest) -> BackupReport {
+        let (id, request) =
+            (self.create_request_id(), CreateBackupRequest { location: get_location(), ..request });
+        let call = async move |it: Server| it.backups.create_backup(id, request, &|_| ()).await;
+        self.nodes[0].call(call).await.unwrap()
+    }
+
+    pub async fn back_up_all(&self) -> BackupInfo {
+        let report = self.request_backup(CreateBackupRequest::default()).await;
+        assert_eq!(report.problems, []);
+        report.backup.unwrap()
+    }
+
+    pub async fn verify_backup(&self, backup: u64) -> VerifyBackupReport {
+        let request =
+            VerifyBackupRequest { location: get_location(), backup: Some(backup), volumes: vec![] };
+        let call = async |it: Server| it.backups.verify_backup(request, &|_| ()).await;
+        self.nodes[0].call(call).await.unwrap()
+    }
+
+    pub async fn request_restore(
+        &self,
+        request: RestoreBackupRequest,
+    ) -> Result<RestoreBackupReport, ApiError> {
+        let request = RestoreBackupRequest { location: get_location(), ..request };
+        self.nodes[0]
+            .call(async |it: Server| it.backups.restore_backup(request, &|_| ()).await)
+            .await
+    }
+
+    pub async fn restore_as(&self, backup: u64, name: &str, new_name: &str) {
+        let request = RestoreBackupRequest {
+            backup: Some(backup),
+            volumes: to_names(&[name]),
+            new_name: Some(new_name.into()),
+            ..Default::default()
+        };
+        let report = self.request_restore(request).await.unwrap();
+        assert_eq!((report.restored_volume_count, report.problems), (1, vec![]));
+    }
+
+    pub async fn prune_backups(&self, backups: &[u64], keep: Option<u32>) -> PruneBackupsReport {
+        let (location, backups) = (get_location(), backups.to_vec());
+        let request = PruneBackupsRequest { location, backups, keep, dry_run: false };
+        self.nodes[0]
+            .call(async |it: Server| it.backups.prune_backups(request).await)
+            .await
+            .unwrap()
+    }
+
+    /// Destroys the servers and their bucket, and starts two servers on three new buckets.
+    pub async fn replace_cluster(&mut self) -> Vec<Arc<MemoryStore>> {
+        (0..self.nodes.len()).for_each(|index| self.kill_node(index));
+        let buckets = Vec::from_iter((0..3).map(|_| Arc::new(MemoryStore::new())));
+        let add_latency = |objects: &Arc<MemoryStore>| {
+            let config = FaultConfig::with_latency(LATENCY);
+            Arc::new(FaultyStore::new(self.runtime.clone(), objects.clone(), config))
+        };
+        self.shards = buckets.iter().map(add_latency).collect();
+        let shards =
+            self.shards.iter().map(|it| Shard { name: String::new(), backend: it.clone() });
+        let backend = open_backend(&self.runtime, shards.collect(), None).await.unwrap();
+        self.store = Store::new(self.runtime.clone(), backend, StoreConfig::default());
+        self.nodes = join_all((0..2).map(|index| self.start_node(index))).await;
+        self.sleep(3.0).await;
+        buckets
+    }
+}
