@@ -26,6 +26,7 @@ mod memory_limit;
 mod operations;
 mod peer;
 mod quota_router;
+mod restored_exports;
 mod server;
 mod statistics;
 mod tenants;

@@ -29,7 +29,7 @@ use crate::admission::{CallAdmission, CallSubject};
 use crate::export_uri::format_export_uri;
 use crate::grant_scope::GrantScope;
 use crate::listing::VolumeLister;
-use crate::operations::restored_exports::find_unreset_restore;
+use crate::restored_exports::find_unreset_restore;
 
 /// LIST stops after this many names, because each costs a store request.
 const MAX_LISTED_COUNT: usize = 1000;

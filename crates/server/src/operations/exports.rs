@@ -25,7 +25,7 @@ impl VolumeOperations {
 
     /// Permits the names that are refused only because the bucket is a copy, or a backup was restored.
     pub async fn reset_exports_after_restore(&self) -> Result<(), ApiError> {
-        super::restored_exports::reset_restored_exports(&self.node.store).await?;
+        crate::restored_exports::reset_restored_exports(&self.node.store).await?;
         Ok(self.bucket_copy.reset_unknown_clients().await?)
     }
 }

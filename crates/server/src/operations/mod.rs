@@ -7,7 +7,6 @@ mod holds;
 mod labels;
 mod loss_guard;
 mod recovery;
-pub(crate) mod restored_exports;
 mod settings;
 mod snapshots;
 mod volumes;

@@ -16,7 +16,7 @@ pub(crate) async fn find_unreset_restore(
 }
 
 /// Records that all clients of the clusters whose backups were restored have been stopped.
-pub(super) async fn reset_restored_exports(store: &Store) -> Result<(), ObjectError> {
+pub(crate) async fn reset_restored_exports(store: &Store) -> Result<(), ObjectError> {
     let markers = store.list_all(CLIENT_MARKER_PREFIX, None).await?;
     Ok(store.delete(&Vec::from_iter(markers.into_iter().map(|marker| marker.key))).await?)
 }
