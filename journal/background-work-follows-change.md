@@ -44,6 +44,9 @@ A second visit would cost three more requests, so the snapshot waits up to 1/64 
 | A marker object for each change | Not built: it adds a PUT and a DELETE to each short-lived fork. |
 | The server that releases or edits a volume reports it to the assigned one | Chosen. A lost report delays work by at most 26 hours. |
 
+Reports are queued for up to 5 s. An independent test, by a model, showed that a server that stopped in that time lost the report of a new schedule, so that the
+volume got no snapshots until its next visit. `set_schedule` now sends its report before the reply. That report is still lost if its recipient is unreachable and then returns.
+
 A digest of the fields that can make garbage decides whether a collection is due. It ignores further snapshots of the same root, and expired ones that free nothing.
 The next nightly commit stores it, so it survives a restart at no request. The bound of a compaction is stored too, so servers no longer compact each other's output.
 A requested `gc` or `check` still reads every volume: damage changes no manifest, so skipping one would hide it.

@@ -47,8 +47,7 @@ impl ServerRequest for ReportChanges {
 #[derive(Clone)]
 pub(crate) struct ChangeReporter {
     node: Arc<Node>,
-    membership: Arc<Membership>,
-    peers: Arc<Peers>,
+    sender: ChangeSender,
     maintainer: Arc<Maintainer>,
     visits: Arc<VisitQueue>,
     report_interval: Duration,
@@ -65,8 +64,7 @@ impl ChangeReporter {
     ) -> Self {
         Self {
             node: cluster.node.clone(),
-            membership: cluster.membership.clone(),
-            peers: cluster.peers.clone(),
+            sender: ChangeSender::new(cluster),
             maintainer,
             visits,
             report_interval: config.owned_scan_interval,
@@ -77,15 +75,36 @@ impl ChangeReporter {
     pub(super) async fn report_changes(&self) {
         loop {
             self.node.runtime.sleep(self.report_interval).await;
-            let mut entries = self.maintainer.changes.take_changes();
-            if entries.is_empty() || !self.node.store.is_feature_active(Feature::ChangeReports) {
-                continue;
-            }
-            let mut members = self.membership.get_members().to_vec();
-            members.retain(|member| self.membership.is_compatible(member));
-            for _ in 0..MAX_RECIPIENT_COUNT {
-                entries = self.send_reports(entries, &mut members).await;
-            }
+            self.sender.send_changes(self.maintainer.changes.take_changes()).await;
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct ChangeSender {
+    node: Arc<Node>,
+    membership: Arc<Membership>,
+    peers: Arc<Peers>,
+}
+
+impl ChangeSender {
+    pub fn new(cluster: &Cluster) -> Self {
+        Self {
+            node: cluster.node.clone(),
+            membership: cluster.membership.clone(),
+            peers: cluster.peers.clone(),
+        }
+    }
+
+    /// Offers each of `entries` to at most [`MAX_RECIPIENT_COUNT`] members, until one accepts it.
+    pub async fn send_changes(&self, mut entries: Vec<IndexEntry>) {
+        if entries.is_empty() || !self.node.store.is_feature_active(Feature::ChangeReports) {
+            return;
+        }
+        let mut members = self.membership.get_members().to_vec();
+        members.retain(|member| self.membership.is_compatible(member));
+        for _ in 0..MAX_RECIPIENT_COUNT {
+            entries = self.send_reports(entries, &mut members).await;
         }
     }
 

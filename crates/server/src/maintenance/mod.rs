@@ -18,7 +18,7 @@ use snapdisk_maintenance::Maintainer;
 use snapdisk_runtime::RateLimiter;
 
 use crate::edit_router::EditRouter;
-pub(crate) use change_reports::{ChangeReporter, ReportChanges};
+pub(crate) use change_reports::{ChangeReporter, ChangeSender, ReportChanges};
 use collector::BackgroundCollector;
 pub use config::MaintenanceConfig;
 pub use jobs::JobRunner;

@@ -24,6 +24,7 @@ use snapdisk_maintenance::Maintainer;
 
 pub(crate) use self::attached_fork::CreateAttachedFork;
 use crate::edit_router::EditRouter;
+use crate::maintenance::ChangeSender;
 
 /// The calls on one volume and its snapshots. Each works on any server.
 pub struct VolumeOperations {
@@ -37,6 +38,7 @@ pub struct VolumeOperations {
     bucket_copy: Arc<BucketCopy>,
     edit_router: EditRouter,
     maintainer: Arc<Maintainer>,
+    change_sender: ChangeSender,
     pub(crate) creator: Creator,
 }
 
@@ -59,6 +61,7 @@ impl VolumeOperations {
             administration: cluster.administration.clone(),
             cluster_settings: cluster.settings.clone(),
             bucket_copy: cluster.bucket_copy.clone(),
+            change_sender: ChangeSender::new(cluster),
             edit_router,
             maintainer,
         }

@@ -8,6 +8,7 @@ use snapdisk_api::{
 };
 use snapdisk_catalog::{self as catalog, Precondition, UnsavedWrites, UserEdit};
 use snapdisk_cluster::durability::encode_durability;
+use snapdisk_format::catalog::IndexEntry;
 use snapdisk_format::manifest::{Manifest, RequestResult, Schedule, SectorSize, SectorSizeRecord};
 use snapdisk_records::{Versioned, read_manifest};
 
@@ -219,8 +220,15 @@ impl VolumeOperations {
         name: &str,
         edit: UserEdit,
     ) -> Result<VolumeInfo, ApiError> {
+        let is_schedule_edit = matches!(edit, UserEdit::SetSchedule(_));
         let (id, _) = self.apply_user_edit(request_id, name, edit).await?;
         let manifest = read_manifest(&self.node.store, id).await?;
+        // The maintaining server's timer has the previous schedule. The report precedes the reply,
+        // since a queued report is lost if this server or the volume's owner stops.
+        if is_schedule_edit {
+            let entry = IndexEntry { name: manifest.name.clone(), volume: id };
+            Box::pin(self.change_sender.send_changes(vec![entry])).await;
+        }
         // A change of the durability class releases the volume.
         if manifest.owner.is_none() {
             self.resume_loss_aging(&manifest).await;

@@ -145,6 +145,40 @@ fn edit_or_release_on_any_server_starts_the_maintenance_of_an_idle_volume() {
     });
 }
 
+/// The default intervals apply, with which the audits of all volumes take more than 25 minutes.
+#[test]
+fn new_schedule_takes_effect_although_its_server_stops_after_the_reply() {
+    let configure = |config: &mut ServerConfig| {
+        config.cluster.idle_release_timeout = Duration::from_secs(10);
+        config.maintenance.idle_requests_per_second = 100.0;
+    };
+    for is_graceful in [true, false] {
+        run_seed(0, 3, 0, configure, async |cluster| {
+            create_written_volumes(cluster, 300).await;
+            cluster.sleep(500.0).await;
+            for index in 0..10 {
+                let schedule = SnapshotSchedule { interval_seconds: 10, retention_seconds: 1000 };
+                let request = SetScheduleRequest { schedule: Some(schedule) };
+                let set_schedule = async move |server: Server| {
+                    let name = format!("v{index}");
+                    server.volumes.set_schedule(RequestId(index), &name, request).await
+                };
+                cluster.nodes[1].call(set_schedule).await.unwrap();
+            }
+            if is_graceful {
+                cluster.nodes[1].call(async |server| server.shut_down().await).await.unwrap();
+            }
+            cluster.kill_node(1);
+            cluster.sleep(240.0).await;
+            for index in 0..10 {
+                let snapshot_count =
+                    cluster.read_manifest(&format!("v{index}")).await.snapshots.len();
+                assert!(snapshot_count >= 4, "v{index} has {snapshot_count} snapshots");
+            }
+        });
+    }
+}
+
 #[test]
 fn scheduled_snapshots_of_an_unchanged_volume_do_not_hide_a_rollback() {
     run_seed(0, 1, 0, shorten_days, async |cluster| {
