@@ -13,6 +13,7 @@ pub mod events;
 mod export;
 mod export_uri;
 mod gateway;
+mod gateway_contact;
 mod grant_scope;
 #[cfg(feature = "http")]
 pub mod http;

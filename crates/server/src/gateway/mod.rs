@@ -2,7 +2,6 @@
 
 mod attach;
 mod authorization;
-mod contact;
 mod discovery;
 mod handover;
 mod link;
@@ -40,7 +39,6 @@ use crate::grant_scope::GrantScope;
 use crate::operations::VolumeOperations;
 pub(crate) use attach::AttachVolume;
 use authorization::{authorize_call, authorize_volume_id, get_call_subject, is_relocation_allowed};
-pub(crate) use contact::GetGatewayContact;
 pub(crate) use discovery::sample_server_addresses;
 pub(crate) use handover::HandOverAttachment;
 use link::{get_progress, serve_link};

@@ -16,7 +16,7 @@ use super::VolumeOperations;
 use super::settings::{decode_sector_size, define_new_volume};
 use super::snapshots::require_snapshot;
 use crate::export_uri::format_export_uri;
-use crate::gateway::GetGatewayContact;
+use crate::gateway_contact::GetGatewayContact;
 
 impl VolumeOperations {
     pub async fn create_volume(
