@@ -45,3 +45,9 @@ The same load, in two runs of debug builds on a shared machine. Each fails the b
 
 The names alone decide the creations, and the moves alone the stalls. The snapshots need both. The simulator now has three shards in a quarter of its seeds. Its first 200 seeds found
 that a sharded server exited if the store briefly rejected the listing of the log slots.
+
+## The test of a move at the start of an outage
+
+That expected failure first showed its symptom with the first shard, so its other three never ran. Two unrelated changes shifted the phase of the lease renewals. The symptom
+then vanished, and the second shard's case never ended: its move waits for the failed shard, and the test had no end of the outage. Which request waits was not established.
+The outage now lasts 12 s, and the test tries several phases.

@@ -148,7 +148,15 @@ fn new_volumes_are_spread_evenly_if_the_name_groups_are_not() {
 #[test]
 #[should_panic(expected = "a move at the start of the outage closed a connection")]
 fn connections_survive_a_move_at_the_start_of_an_outage() {
+    // The time of the detection depends on the phase of the lease renewals.
+    for (phase_seconds, write_delay_seconds) in [(0.0, 2.4), (0.17, 2.4), (0.33, 2.4), (0.0, 1.8)] {
+        move_at_the_start_of_an_outage(phase_seconds, write_delay_seconds);
+    }
+}
+
+fn move_at_the_start_of_an_outage(phase_seconds: f64, write_delay_seconds: f64) {
     run_for_each_shard(async |cluster, shard_index| {
+        cluster.sleep(phase_seconds).await;
         let mut index = 0;
         let manifest = loop {
             let manifest = cluster.create_volume(&format!("v{index}")).await;
@@ -163,12 +171,21 @@ fn connections_survive_a_move_at_the_start_of_an_outage() {
         // The volume has no mark yet, so the read's reply needs the shard of the log.
         start_outage(cluster, shard_index);
         let read = delayed.send(Request::new(Command::Read, 4096, 4096), Bytes::new());
-        cluster.sleep(0.1).await;
-        cluster.move_volume(&manifest.name, 0, 1).await;
-        cluster.sleep(2.4).await;
-        other.write(0, create_block(1)).await.unwrap();
-        read.await.unwrap();
-        let symptom = "a move at the start of the outage closed a connection";
-        expect_open_connection(delayed.write(0, create_block(2)).await, symptom);
+        let end_outage = async {
+            cluster.sleep(OUTAGE_SECONDS).await;
+            cluster.set_shard_faults(FaultConfig::default());
+        };
+        let move_and_write = async {
+            cluster.sleep(0.1).await;
+            let start = cluster.runtime.now();
+            cluster.move_volume(&manifest.name, 0, 1).await;
+            println!("the move took {:?}", cluster.runtime.now() - start);
+            cluster.sleep(write_delay_seconds).await;
+            other.write(0, create_block(1)).await.unwrap();
+            read.await.unwrap();
+            let symptom = "a move at the start of the outage closed a connection";
+            expect_open_connection(delayed.write(0, create_block(2)).await, symptom);
+        };
+        futures::join!(end_outage, move_and_write);
     });
 }
