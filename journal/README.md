@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision or one bug: the problem, the options that were tried, their measurements and the choice.
-An entry describes the code at the time of that decision. The [manual](../README.md#manual) describes today's code.
+An entry describes the code at the time of that decision. The [manual](../docs/README.md) describes today's code.
 Each topic lists its basic designs first.
 
 ## Read path, write path and memory
@@ -17,24 +17,28 @@ Each topic lists its basic designs first.
 - [Group commit through a shared log](shared-log.md)
 - [Small requests: keeping every stage busy](small-requests.md)
 - [Pacing background uploads by default](upload-pacing.md)
-- [400 volumes on two cores](volume-density.md)
+- [400 volumes on two cores](volume-density.md) (partly superseded)
 - [A gateway that acknowledges writes from its ring](acknowledging-writes-from-the-ring.md)
 - [An attachment as a state machine](attachment-state-machine.md)
 - [Progress of background work](background-progress.md)
 - [Sharing the caches, and warming a new owner](cache-sharing-and-warm-up.md)
+- [The CPU time of a replicated commit](cpu-time-of-a-commit.md)
 - [One volume's failing segment PUTs kept the whole log](held-trim-point.md)
 - [Behaviour of hosted services that the emulator lacked](hosted-services.md)
 - [Commits above 1 MiB](large-commits.md)
+- [One memory limit for a server](memory-limit.md)
 - [Clients could multiply allocations that no budget covered](memory-outside-budgets.md)
 - [One rule for lost writes](one-rule-for-lost-writes.md)
 - [A write above the buffer's size stalled all other volumes](oversized-write-stalled-other-volumes.md)
 - [A flush and a FUA write when all commits are such pairs](pairs-of-commits.md)
 - [A write to part of a block starved](partial-write-starved.md)
+- [Forks read their template through other servers' caches](peer-fetches.md)
+- [Fewer PUTs without dropping the entries' copies](put-rate.md)
 - [Memory of waiting requests and calls](request-memory.md)
 - [The outage of one shard](shard-outage.md)
 - [One volume's stalled requests used up a shared budget](shared-budgets.md)
 - [Commits waited for the slowest peer](slow-peers.md)
-- [Commits stay slow after an outage of shards with little bandwidth](slow-recovery-of-saturated-shards.md)
+- [Commits stay slow after an outage of shards with little bandwidth](slow-recovery-of-saturated-shards.md) (superseded)
 - [Copies and discards of sparse volumes](sparse-copies.md)
 - [A flush after a burst of writes](write-bursts.md)
 - [A write with two partial blocks starved](write-with-two-partial-blocks-starved.md)
@@ -98,7 +102,7 @@ Each topic lists its basic designs first.
 - [A move after a large TRIM paused the volume for its whole checkpoint](move-paused-for-large-trim.md)
 - [A move got a final refusal in a short store outage](move-refused-in-a-store-outage.md)
 - [A move to a server at its connection limit closed connections](move-to-full-server.md)
-- [Placement by measured lateness and cost](placement-by-load.md)
+- [Placement by measured lateness and cost](placement-by-load.md) (partly superseded)
 - [A resumed server took its replacement for an ended process](replacement-taken-for-an-earlier-incarnation.md)
 - [SIGTERM of the last working server released no volume](shutdown-beside-silent-member.md)
 - [The owner's SIGTERM closed a forwarded connection during a slow payload](shutdown-closed-forwarded-connection.md)
@@ -113,6 +117,7 @@ Each topic lists its basic designs first.
 - [Throughput through a gateway with TLS](gateway-throughput.md)
 - [A store outage of over 5 minutes failed every busy mount](day-long-stall-timeout.md)
 - [A gateway threw away writes that it could still save](discarded-retained-writes.md)
+- [The CPU time of idle and of busy gateways](gateway-cpu-time.md)
 - [How a gateway finds the next owner](gateway-failure-detection.md)
 - [A gateway tried to undo `nbd-client -d`](gateway-ignored-a-disconnect.md)
 - [A gateway that missed its owner in a store outage did not try it again for 40 s](gateway-missed-its-owner-in-an-outage.md)
@@ -143,8 +148,11 @@ Each topic lists its basic designs first.
 - [A device was served without protection from memory reclaim](device-without-reclaim-protection.md)
 - [A failed attach replaced the recorded sector size](failed-attach-replaced-sector-size.md) (superseded)
 - [A forced attach disconnected another attachment's device](forced-attach-of-foreign-device.md)
+- [A fork and its attachment in five round trips](fork-and-attach.md)
 - [A gateway acknowledged writes that it could not resume](full-state-directory.md)
 - [A gateway deadlocked on its own device](gateway-deadlocks-on-its-device.md)
+- [The handover of an attachment](handover-of-an-attachment.md)
+- [One agent for the attachments of a host](host-agent.md)
 - [`host free` disconnected a device that was mounted through a loop device](host-free-and-loop-devices.md)
 - [`host free` in a container disconnected a running gateway's device](host-free-in-a-container.md)
 - [A rebooted host proves its identity with an option](host-id.md)
@@ -167,7 +175,6 @@ Each topic lists its basic designs first.
 - [The sector size is a property of the volume](sector-size-of-the-volume.md)
 - [A timeout of the sector size selection stopped the attach unit](sector-size-timeout-exit-code.md)
 - [`SNAPDISK_SECTOR_SIZE` prevented `attach --socket`](sector-size-variable-and-sockets.md)
-- [One scheduler for each shard](shard-scheduler.md)
 - [A signal to a writer gave another process wrong data](signal-misdirected-a-reply.md)
 - [SIGTERM lost the cached writes of a thin volume](sigterm-left-thin-volumes-uncommitted.md)
 - [A signal to a writing process ended an attachment](socket-closed-by-the-driver.md)
@@ -254,6 +261,7 @@ Each topic lists its basic designs first.
 - [Compaction rewrites snapshots, not only the head](compaction-policy.md)
 - [The cost of maintenance](maintenance-cost.md)
 - [A snapshot is an entry of the manifest](snapshots-in-the-manifest.md)
+- [Background work follows change](background-work-follows-change.md)
 - [The deletion of an attached snapshot failed its mount](deletion-of-an-attached-snapshot.md) (superseded)
 - [`gc` fails during a gateway's replay](gc-during-a-replay.md)
 - [GC trusted an empty listing of the index](gc-trusted-an-empty-index.md) (superseded)
@@ -321,6 +329,7 @@ Each topic lists its basic designs first.
 - [A hanging cache disk, or an unread terminal, stopped a server](hanging-cache-disk-and-terminal.md)
 - [Running the packaging and the monitoring files](operations.md)
 - [A read of a permanently refused object never ended](permanently-refused-object.md)
+- [One scheduler for each shard](shard-scheduler.md)
 - [A corrupt object stalled its readers on a store without digests or CopyObject](store-without-copy-object.md)
 - [A server aborted at its limit on threads](thread-limit.md)
 - [Flushes were acknowledged for data that the store lacked](unverified-uploads.md)
@@ -340,6 +349,12 @@ Each topic lists its basic designs first.
 - [A TLS 1.2 connection ended after 2^24 records](tls-record-limit.md)
 - [Clients without a credential locked out valid ones](unauthenticated-connections.md)
 
+## Tenants and backups
+
+- [Online, incremental backups](backups.md)
+- [Exact quotas without a transaction across volumes](tenant-quotas.md)
+- [Tenants' credentials, indexes and usage](tenants-labels-and-usage.md)
+
 ## Upgrades
 
 - [Rolling upgrades and cluster-wide settings](upgrades.md)
@@ -356,10 +371,12 @@ Each topic lists its basic designs first.
 ## Fleet and release measurements
 
 - [The fleet: 150 servers on separate machines](fleet.md)
+- [Benchmark data that compresses like real files](benchmark-content.md)
 - [Benchmarks after the peer confirmations](benchmarks-after-peer-confirmations.md)
 - [Benchmarks of earlier releases](benchmarks-of-earlier-releases.md)
 - [The first fleet runs, before release 0.1.0](fleet-first-runs.md)
 - [Fleets on one machine](fleet-on-one-machine.md)
+- [The fleet with slow machines](fleet-with-slow-machines.md)
 - [The default class beside release 0.1.0](release-comparison.md)
 - [The commit tail on separate machines](separate-machines.md)
 

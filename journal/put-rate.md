@@ -63,3 +63,20 @@ never does either of two things, and real stores do:
 2. `If-Match` succeeds on a missing key, as in one MinIO release. After the loss of a seal, a paused owner can then acknowledge a flush although it is fenced.
 
 Even without those, one lost entry would be reported but not repaired. Doubling `log_entry_interval` saves as many PUTs and weakens nothing, for up to 23 ms more in each commit.
+
+## Release builds on a quiet machine
+
+Commits `1360de2b` and `6ea3714e` alternated three times, with [the manual's method](../docs/benchmarks.md#commits). The later one also has peer confirmations,
+[less CPU time for a commit](cpu-time-of-a-commit.md) and the [scheduler](shard-scheduler.md), so no row isolates one change.
+
+| Load | Commit | PUTs a second for each server | Commit p50, ms | Commit p99, ms | Cores |
+|---|---|---|---|---|---|
+| `store`, 40 volumes | `1360de2b` | 94, 94, 94 | 70, 65, 66 | 88, 77, 78 | 0.29 to 0.42 |
+| | `6ea3714e` | 94, 94, 94 | 66, 65, 65 | 78, 77, 77 | 0.35 to 0.42 |
+| `store`, 160 volumes | `1360de2b` | 153, 146, 146 | 73, 65, 65 | 205, 74, 75 | 1.00 to 1.24 |
+| | `6ea3714e` | 112, 113, 112 | 70, 69, 69 | 81, 81, 80 | 0.85 to 0.91 |
+| `replicated`, 40 volumes | `1360de2b` | 18.5, 18.1, 18.9 | 2.15, 1.99, 1.92 | 7.3, 4.0, 5.4 | 0.75 to 0.89 |
+| | `6ea3714e` | 15.1, 14.4, 14.3 | 1.96, 1.88, 1.83 | 9.1, 4.8, 6.5 | 0.65 to 0.77 |
+
+The larger entries of a dense server save a quarter of its PUTs, and cost 4 ms at the median and 6 ms at p99. The `replicated` runs are shorter than that class's checkpoint
+period of 60 s, which flatters their PUTs. Their p99 was higher than the earlier commit's in each pair, and their p99.9 was 31 to 37 ms instead of 9 to 27. The cause is not established.
