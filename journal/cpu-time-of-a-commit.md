@@ -58,6 +58,10 @@ Without pinning, the read p99 of 420 volumes was 8.1 and 8.9 ms, against 5.4 and
 Every read of the first run was correct, and each server sent 46 PUTs a second. **The second run failed** after about 520 s, far behind its schedule, and its error message was not recorded.
 It made 2,400 GETs a second and one DELETE in all, against 622 DELETEs in the first, so presumably its checkpoints were starved and its reads went to the log. That is not confirmed.
 
+Two repetitions on `a188a71e`, with disk caches of 4 and 1 GiB, printed no error and no report before they were interrupted after 570 s, 40 and 170 s after their scheduled end.
+So the overload repeats, and the first run's error is still unknown. Beside them, 160 such volumes on one server ran for 500 s with correct reads: a commit p50 of 74 ms and
+p99 of 178 ms, 1.29 cores, 115 PUTs and 226 GETs a second, and a peak RSS of 703 MiB.
+
 **A kill** of one of the three servers, in a run of 25 s: the p50 was 2.6 to 2.9 ms and the p99 5.4 to 8.1 ms before it, the longest commit took 0.89 s, and every read was correct.
 The other two then carried all 300 volumes through the store, with a p50 of 71 ms and a p99 of mostly 85 ms.
 
