@@ -18,6 +18,6 @@ pub use listener::Negotiation;
 pub use nbd_gateway::NbdGateway;
 pub use snapdisk_block::MemoryPool;
 pub use snapdisk_gateway::{
-    AttachmentHistory, ClusterMatch, GatewayConfig, GatewayError, GatewayStatistics, HoldRegistry,
-    ResumeState, ServerDiscovery, SharedMemory, StartMode,
+    AttachmentEnd, AttachmentHistory, ClusterMatch, GatewayConfig, GatewayError, GatewayStatistics,
+    HoldRegistry, ResumeState, ServerDiscovery, SharedMemory, StartMode,
 };

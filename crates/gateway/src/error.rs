@@ -4,6 +4,15 @@ use std::time::Duration;
 
 use snapdisk_protocol::gateway::Refusal;
 
+/// How an attachment has ended. After the first two, the volume has every write that has completed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AttachmentEnd {
+    Detached,
+    HandedOver,
+    /// Writes that were not flushed may be lost.
+    Unclean,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GatewayError {
     #[error("{0}")]
@@ -20,6 +29,9 @@ pub enum GatewayError {
     /// The volume has every write that has completed.
     #[error("the attachment was handed over to an incoming gateway")]
     HandedOver,
+    /// Only a resume fails with it. The volume has every write that has completed.
+    #[error("the previous process had begun a detach, which is now complete")]
+    Detached,
     #[error("the attached snapshot {0} has been deleted, and another one has its name")]
     SnapshotNameReused(String),
     #[error("the volume has writes only up to number {applied}, but {durable} were durable")]
@@ -40,19 +52,31 @@ pub enum GatewayError {
 }
 
 impl GatewayError {
+    /// Returns `None` if the end is unknown, as after a timeout. A resume may then continue the
+    /// attachment, or determine its end.
+    pub fn get_end(&self) -> Option<AttachmentEnd> {
+        match self {
+            Self::Detached => Some(AttachmentEnd::Detached),
+            Self::HandedOver => Some(AttachmentEnd::HandedOver),
+            Self::AttachmentEnded
+            | Self::SnapshotNameReused(_)
+            | Self::WritesLost { .. }
+            | Self::InvalidProgress { .. }
+            | Self::Diverged { .. }
+            | Self::InvalidState(_) => Some(AttachmentEnd::Unclean),
+            Self::InvalidConfig(_)
+            | Self::Rejected(_)
+            | Self::AttachTimeout { .. }
+            | Self::Stalled { .. }
+            | Self::Overlay(_)
+            | Self::SharedMemory(_) => None,
+        }
+    }
+
     /// Reports whether no later attempt can resume the attachment either. Only then may its retained
     /// writes be deleted.
     pub fn is_final(&self) -> bool {
-        matches!(
-            self,
-            Self::AttachmentEnded
-                | Self::HandedOver
-                | Self::SnapshotNameReused(_)
-                | Self::WritesLost { .. }
-                | Self::InvalidProgress { .. }
-                | Self::Diverged { .. }
-                | Self::InvalidState(_)
-        )
+        self.get_end().is_some()
     }
 }
 

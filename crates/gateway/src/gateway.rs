@@ -46,7 +46,7 @@ pub enum StartMode {
 impl<C: Completion + Send + 'static> Gateway<C> {
     /// Attaches the volume or snapshot, and returns once its server is ready for requests.
     /// If the previous process has begun to detach, a resume completes
-    /// that, and fails with [`GatewayError::AttachmentEnded`].
+    /// that, and fails with [`GatewayError::Detached`].
     pub async fn start(
         runtime: Runtime,
         network: Arc<dyn Network>,
@@ -68,6 +68,7 @@ impl<C: Completion + Send + 'static> Gateway<C> {
             StartMode::Resume(state, _) => state.checksum_seed,
         };
         let ring = open_ring(mode, checksum_seed, config.write_buffer_bytes)?;
+        let is_detaching = ring.as_ref().is_some_and(|(_, recovered)| recovered.is_detaching);
         let cluster = Cluster::new(runtime.clone(), network, &config);
         let timeout = config.attach_timeout;
         let deadline = runtime.now() + timeout;
@@ -78,8 +79,13 @@ impl<C: Completion + Send + 'static> Gateway<C> {
         let initial_sector_size = Mutex::default();
         let find_owner = async {
             if let Some(state) = saved_state {
-                let owner = state.locate_owner(&cluster).await?;
-                return Ok((state, owner));
+                return match state.locate_owner(&cluster).await {
+                    // The volume was deleted after all writes had become durable.
+                    Err(GatewayError::AttachmentEnded) if is_detaching => {
+                        Err(GatewayError::Detached)
+                    }
+                    result => result.map(|owner| (state, owner)),
+                };
             }
             let (export, attached) = create_attachment(&runtime, &cluster, &config).await?;
             *initial_sector_size.lock() = attached.sector_size;
@@ -142,7 +148,7 @@ impl<C: Completion + Send + 'static> Gateway<C> {
                 {
                     history.record_resumed_detach(volume, attachment);
                 }
-                return Err(GatewayError::AttachmentEnded);
+                return Err(GatewayError::Detached);
             }
             // Otherwise a read could return a write that the next failover replaces by an empty one.
             context.device.wait_until_resumable().await;

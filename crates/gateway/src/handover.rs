@@ -13,8 +13,8 @@ use snapdisk_protocol::gateway::{Call, Export, HandoverRequest, Resolved};
 use crate::context::Context;
 use crate::error::GatewayError;
 
-/// A gateway whose attachment has ended fails its requests after at most this delay.
-const END_LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
+/// Once all writes are durable, only the next export name depends on how the attachment has ended.
+const DRAINED_LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Returns the volume's owner once this gateway has the attachment. It sets no timeout.
 pub(crate) async fn take_over_attachment(
@@ -35,7 +35,8 @@ pub(crate) async fn take_over_attachment(
 }
 
 /// Returns the outcome of an attachment that a server has reported as ended. The manifest shows
-/// whether a handover has ended it, or this gateway's detach, whose answer was lost.
+/// whether a handover has ended it, or this gateway's detach, whose answer was lost. Until a server can
+/// read it, the end is unknown, and requests stall.
 pub(crate) async fn classify_attachment_end(
     context: &Context<impl Completion>,
 ) -> Result<(), GatewayError> {
@@ -47,9 +48,16 @@ pub(crate) async fn classify_attachment_end(
         let (servers, call) =
             (cluster.list_servers(None), Call::Resolve { target: config.target.clone() });
         let lookup = cluster.call_any_server::<Resolved>(&servers, &call);
-        if let Ok(Ok(Resolved { clean_ends, .. })) =
-            runtime.timeout(END_LOOKUP_TIMEOUT, lookup).await
-        {
+        let wait_for_drained_timeout = async {
+            device.wait_until_drained().await;
+            runtime.sleep(DRAINED_LOOKUP_TIMEOUT).await;
+        };
+        let resolved = tokio::select! {
+            biased;
+            result = lookup => result.ok(),
+            () = wait_for_drained_timeout => None,
+        };
+        if let Some(Resolved { clean_ends, .. }) = resolved {
             if let Some(end) = clean_ends.last_detach.filter(|end| end.attachment == attachment) {
                 device.confirm_recorded_detach(end);
             }

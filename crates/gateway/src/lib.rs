@@ -29,7 +29,7 @@ mod write_ring;
 
 pub use config::{AttachmentHistory, GatewayConfig, HoldRegistry, ServerDiscovery};
 pub use device::QueuedDevice;
-pub use error::GatewayError;
+pub use error::{AttachmentEnd, GatewayError};
 pub use gateway::{Gateway, StartMode};
 pub use resume_state::{ClusterMatch, ResumeState};
 pub use statistics::GatewayStatistics;

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use snapdisk_api::{CreateSnapshotRequest, GatewayContact, RequestContext, RequestId};
-use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway, StartMode};
+use snapdisk_attach::{AttachmentEnd, GatewayConfig, GatewayError, NbdGateway, StartMode};
+use snapdisk_emulator::FaultConfig;
 use snapdisk_format::manifest::write_loss::WriteLossId;
 use snapdisk_nbd::Client;
 use snapdisk_server::{Server, ServerConfig};
@@ -148,6 +149,43 @@ fn handover_saves_unflushed_writes_and_records_no_loss() {
         cluster.nodes[1].call(snapshot).await.unwrap();
         let resumed = source.resume_as(cluster, "resumed").await;
         assert_eq!(resumed.err(), Some(GatewayError::HandedOver));
+    });
+}
+
+#[test]
+fn source_learns_of_its_handover_after_a_store_outage() {
+    run_cluster(3, async |cluster| {
+        let source = Host::attach_source(cluster).await;
+        let incoming = Host::attach_incoming(cluster, "incoming").await;
+        source.process.pause();
+        incoming.write_block(1, 2).await;
+        cluster.nodes.iter().for_each(|node| {
+            node.set_store_faults(FaultConfig { is_unavailable: true, ..FaultConfig::default() })
+        });
+        source.process.resume();
+        cluster.sleep(20.0).await;
+        cluster.nodes.iter().for_each(|node| node.set_store_faults(FaultConfig::default()));
+        assert_eq!(source.gateway.wait_until_failed().await, GatewayError::HandedOver);
+    });
+}
+
+#[test]
+fn resume_distinguishes_a_detach_from_a_forced_end() {
+    run_cluster(3, async |cluster| {
+        let source = Host::attach_source(cluster).await;
+        source.gateway.detach().await.unwrap();
+        let end = source.resume_as(cluster, "first").await.err().unwrap().get_end();
+        assert_eq!(end, Some(AttachmentEnd::Detached));
+
+        let displaced = Host::attach_incoming(cluster, "displaced").await;
+        displaced.process.pause();
+        let servers = vec![cluster.nodes[0].name.clone()];
+        let config =
+            GatewayConfig { is_forced: true, ..GatewayConfig::new("v0", servers, "other") };
+        let network = cluster.network.get_host_network("other");
+        NbdGateway::attach(cluster.runtime.clone(), network, config).await.unwrap();
+        let end = displaced.resume_as(cluster, "second").await.err().unwrap().get_end();
+        assert_eq!(end, Some(AttachmentEnd::Unclean));
     });
 }
 

@@ -41,9 +41,8 @@ impl Workload {
             }
             match self.restart_gateway(attachment).await {
                 Ok(()) => self.runtime.mark_coverage("gateway_resumed"),
-                Err(GatewayError::AttachmentEnded)
-                    if is_detaching || self.may_have_ended(attachment) =>
-                {
+                Err(GatewayError::Detached) if is_detaching => return ControlFlow::Break(()),
+                Err(GatewayError::AttachmentEnded) if self.may_have_ended(attachment) => {
                     return ControlFlow::Break(());
                 }
                 Err(GatewayError::Rejected(_)) if attachment.volume.deletion.is_active() => {
