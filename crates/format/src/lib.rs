@@ -26,9 +26,9 @@ pub use ids::{
 pub use log::replication;
 
 /// The newest format version that this release reads, and writes once a cluster has activated it.
-pub const FORMAT_VERSION: u16 = 4;
+pub const FORMAT_VERSION: u16 = 5;
 
-/// The format version of the previous release. A server converts an older bucket to this version
+/// The oldest format version of a rolling upgrade. A server converts an older bucket to this version
 /// before it joins, and shares a cluster only with servers that support it.
 pub const MIN_ACTIVE_FORMAT_VERSION: u16 = 3;
 

@@ -66,15 +66,26 @@ async fn planned_moves_restarts_and_class_changes_lose_no_write() {
     expect_promises(configure, &["api.change_class"]).await;
 }
 
-/// The gateways keep the previous release. The run ends with a refused start of an old server.
-#[tokio::test(flavor = "multi_thread")]
-async fn rolling_upgrade_from_the_previous_release_loses_no_write() {
-    let previous = get_repository().join("target/test-tools/bin/snapdisk-format-3");
+/// The gateways keep the earlier release. The run ends with a refused start of an old server.
+async fn expect_promises_in_rolling_upgrade(format_version: u16) {
+    let previous =
+        get_repository().join(format!("target/test-tools/bin/snapdisk-format-{format_version}"));
     assert!(previous.exists(), "{previous:?} is missing; run scripts/build-previous-release");
     let configure = |options: &mut Options| {
         options.planned = true;
         options.durability = DurabilityMix::Mixed;
         options.upgrade_from = Some(previous);
     };
-    expect_promises(configure, &["upgrade.servers", "upgrade.from_format_3"]).await;
+    let start_counter = format!("upgrade.from_format_{format_version}");
+    expect_promises(configure, &["upgrade.servers", &start_counter]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rolling_upgrade_from_format_3_loses_no_write() {
+    expect_promises_in_rolling_upgrade(3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rolling_upgrade_from_format_4_loses_no_write() {
+    expect_promises_in_rolling_upgrade(4).await;
 }
