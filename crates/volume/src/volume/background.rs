@@ -135,11 +135,13 @@ impl Volume {
                 return;
             }
             // A checkpoint that a flush waits for is not background work.
+            let queued_at = runtime.now();
             let slot = match config.commit_mode {
                 CommitMode::SharedLog => Some(background_checkpoint_slots.acquire().await),
                 CommitMode::CheckpointPerFlush => None,
             };
-            let mut checkpoint = pin!(self.run_serialized(Self::checkpoint_or_spill));
+            let mut checkpoint =
+                pin!(self.run_serialized(move |it| it.checkpoint_or_spill(queued_at)));
             let result = runtime.timeout(CHECKPOINT_SLOT_TIMEOUT, &mut checkpoint).await;
             drop(slot);
             let result = match result {
@@ -178,7 +180,8 @@ impl Volume {
         if self.get_status().dirty_block_count <= MAX_PAUSED_BLOCK_COUNT {
             return Ok(());
         }
-        self.run_serialized(Self::checkpoint_or_spill).await
+        let queued_at = self.0.context.runtime.now();
+        self.run_serialized(move |volume| volume.checkpoint_or_spill(queued_at)).await
     }
 
     /// Like [`Self::prepare_checkpoint`], for one volume at a time. A job reaches all volumes at once,
@@ -250,14 +253,15 @@ impl Volume {
     }
 
     /// Returns the checkpoint's error even if the spill succeeds.
-    async fn checkpoint_or_spill(self) -> Result<(), VolumeError> {
+    async fn checkpoint_or_spill(self, queued_at: Instant) -> Result<(), VolumeError> {
         let volume = self.clone();
         let paced_cache =
             self.0.context.object_cache.pace_uploads(move || volume.is_checkpoint_awaited());
         let volume = self.clone();
         let paced_cache = paced_cache.assign_checkpoint(move || volume.is_checkpoint_urgent());
-        let result =
-            self.write_checkpoint_through(paced_cache, Relocation::default(), keep_manifest).await;
+        let result = self
+            .write_checkpoint_through(paced_cache, queued_at, Relocation::default(), keep_manifest)
+            .await;
         if let Err(VolumeError::Object(_)) = result {
             self.spill_writes().await?;
         }

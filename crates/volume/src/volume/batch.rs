@@ -44,7 +44,11 @@ enum Content {
 
 /// A batch that has left the write buffer in a store outage, and is on the replica disk.
 #[derive(Clone)]
-pub(super) struct EvictedBatch(Arc<dyn EvictedBlocks>);
+pub(super) struct EvictedBatch {
+    blocks: Arc<dyn EvictedBlocks>,
+    /// Its earlier share of the write buffer. A read of any block loads about as much.
+    pub size_bytes: u64,
+}
 
 /// The whole blocks of one write. It keeps its own start, so a range map can split it.
 #[derive(Clone)]
@@ -87,7 +91,7 @@ impl PartialEq for Payload {
 
 impl PartialEq for EvictedBatch {
     fn eq(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.0, &other.0)
+        Arc::ptr_eq(&self.blocks, &other.blocks)
     }
 }
 
@@ -108,7 +112,7 @@ impl EvictedBatch {
         first_block: BlockIndex,
         output: &mut [u8],
     ) -> Option<()> {
-        let (layout, bytes) = self.0.read_blocks().await?;
+        let (layout, bytes) = self.blocks.read_blocks().await?;
         let ranges = RangeSet::from_iter(ranges);
         for (index, location) in layout.iterate_blocks() {
             if let Some(location) = location.filter(|_| ranges.contains(&index)) {
@@ -262,9 +266,14 @@ impl InlineBlocks for Batch {
     }
 
     fn evict(&self, copy: Arc<dyn EvictedBlocks>) {
-        let previous =
-            std::mem::replace(&mut *self.content.write(), Content::Evicted(EvictedBatch(copy)));
-        assert!(matches!(previous, Content::Buffered { .. }), "only a buffered batch is evicted");
+        let mut content = self.content.write();
+        let Content::Buffered { permit, .. } = &*content else {
+            unreachable!("only a buffered batch is evicted")
+        };
+        let evicted = EvictedBatch { blocks: copy, size_bytes: permit.get_byte_count() };
+        let previous = std::mem::replace(&mut *content, Content::Evicted(evicted));
+        drop(content);
+        drop(previous);
     }
 }
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdisk_blockmap::map::{Change, Relocation, write_root};
@@ -16,6 +17,7 @@ use snapdisk_format::root::Root;
 use snapdisk_format::{BlockIndex, ObjectId};
 use snapdisk_log::WritePosition;
 use snapdisk_records::{ManifestCommit, ObjectError, SwapOutcome, archive_manifest_requests};
+use snapdisk_runtime::Instant;
 use tokio::sync::oneshot;
 
 use super::batch::{Batch, EVICTED_BATCH_POLL_INTERVAL, Source};
@@ -31,6 +33,9 @@ const MAX_PREPARATORY_CHECKPOINTS: usize = 2;
 /// Lets an exclusive checkpoint complete on a store that is too slow for a continuous lease.
 const MAX_PAUSE_INTERRUPTIONS: usize = 2;
 const EXTENTS_PER_YIELD: usize = 2048;
+/// After this time, which includes its wait for a slot, a checkpoint competes equally with requests
+/// for the CPUs. Otherwise its log entries could leave the cache. A paced upload takes half as long.
+const MAX_LOW_PRIORITY_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum UpdateKind {
@@ -79,7 +84,11 @@ impl Volume {
         self.run_serialized(async move |volume| {
             let object_cache =
                 volume.0.context.object_cache.limit_retries().assign_checkpoint(|| true);
-            volume.write_checkpoint_through(object_cache, relocation, keep_manifest).await.map(drop)
+            let now = volume.0.context.runtime.now();
+            volume
+                .write_checkpoint_through(object_cache, now, relocation, keep_manifest)
+                .await
+                .map(drop)
         })
         .await
     }
@@ -283,13 +292,15 @@ impl Volume {
         edit: impl FnOnce(&mut Manifest) -> Result<T, E>,
     ) -> Result<Result<T, E>, VolumeError> {
         let object_cache = self.0.context.object_cache.assign_checkpoint(|| true);
-        self.write_checkpoint_through(object_cache, relocation, edit).await
+        self.write_checkpoint_through(object_cache, self.0.context.runtime.now(), relocation, edit)
+            .await
     }
 
     /// Like [`Self::write_checkpoint`], with a view of the object cache for the uploads.
     pub(super) async fn write_checkpoint_through<T, E>(
         &self,
         object_cache: ObjectCache,
+        queued_at: Instant,
         relocation: Relocation,
         edit: impl FnOnce(&mut Manifest) -> Result<T, E>,
     ) -> Result<Result<T, E>, VolumeError> {
@@ -301,7 +312,8 @@ impl Volume {
             next.root.clone(),
             relocation,
         );
-        next.root = self.0.context.runtime.spawn_background(upload).await?;
+        let deadline = queued_at + MAX_LOW_PRIORITY_DURATION;
+        next.root = self.0.context.runtime.spawn_background_until(deadline, upload).await?;
         next.spill = None;
         next.replay.clear();
         self.0.state.read(|state| {

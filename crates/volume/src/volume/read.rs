@@ -18,6 +18,7 @@ use snapdisk_runtime::TenantId;
 use super::batch::{EVICTED_BATCH_POLL_INTERVAL, EvictedBatch, Source};
 use super::state::State;
 use super::{Reply, Session, Volume, VolumeError};
+use crate::context::EVICTED_READ_SLOT_BYTES;
 
 /// Bounds the time for which a query of data ranges keeps the volume's lock and its thread.
 const MAX_OVERLAY_BLOCKS_PER_STEP: u64 = 1024;
@@ -282,7 +283,8 @@ impl Session {
         for (batch, ranges) in evicted_batches {
             self.volume.0.context.runtime.mark_coverage("evicted_batch_read");
             let slots = &self.volume.0.context.evicted_read_slots;
-            let _slot = Box::pin(slots.reserve(TenantId(self.volume.0.id.0), 1)).await;
+            let slot_count = batch.size_bytes.div_ceil(EVICTED_READ_SLOT_BYTES) as u32;
+            let _slots = Box::pin(slots.reserve(TenantId(self.volume.0.id.0), slot_count)).await;
             if Box::pin(batch.read_ranges(ranges, first_block, &mut output)).await.is_none() {
                 return Err(FetchError::EvictedBatchUnavailable);
             }
