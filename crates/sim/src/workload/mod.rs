@@ -114,6 +114,7 @@ impl Workload {
     /// Returns once the first volume exists.
     pub async fn start(cluster: Arc<Cluster>, config: WorkloadConfig) -> Arc<Self> {
         cluster.simulation.record_event_times(latency::CLOSE_WAIT_EVENT);
+        cluster.simulation.record_event_times(latency::ORDER_WAIT_EVENT);
         let random = cluster.simulation.create_random();
         let workload = Arc::new(Self {
             checker: Checker::new(random.draw_u64(), config.pattern),
