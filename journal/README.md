@@ -42,6 +42,8 @@ Each topic lists its basic designs first.
 - [Copies and discards of sparse volumes](sparse-copies.md)
 - [A flush after a burst of writes](write-bursts.md)
 - [A write with two partial blocks starved](write-with-two-partial-blocks-starved.md)
+- [A server with more load than CPUs](overload.md)
+- [Sequential writes on two cores](sequential-writes-on-two-cores.md)
 
 ## Ownership and takeover
 
@@ -214,6 +216,7 @@ Each topic lists its basic designs first.
 - [The age of an abandoned write omitted a pause that stopped the clock](write-age-omitted-stopped-clock.md)
 - [A write behind a closed receive window lost its age](write-behind-a-closed-window.md)
 - [A reload made a gateway drop the writes before a sole client's DISC](writes-before-disc-after-a-reload.md)
+- [After a release, replies waited for their own connections' backlog](replies-waited-for-their-own-backlog.md)
 
 ## NBD connections
 
@@ -367,6 +370,7 @@ Each topic lists its basic designs first.
 - [An older server that returned after the activation acquired volumes](returned-server-acquired-volumes.md)
 - [During an upgrade from 0.1.0, a socket kept its name across another writer](socket-name-during-upgrade.md) (superseded)
 - [During an upgrade, a young snapshot request lacked a write](young-request-during-an-upgrade.md) (superseded)
+- [Format version 5](format-version-5.md)
 
 ## Fleet and release measurements
 
@@ -379,6 +383,9 @@ Each topic lists its basic designs first.
 - [The fleet with slow machines](fleet-with-slow-machines.md)
 - [The default class beside release 0.1.0](release-comparison.md)
 - [The commit tail on separate machines](separate-machines.md)
+- [Benchmarks of three versions](benchmarks-of-three-versions.md)
+- [Ceph RBD beside `replicated`](ceph-comparison.md)
+- [Where the time goes on 150 servers](where-the-time-goes.md)
 
 ## Tests
 
@@ -406,6 +413,7 @@ Each topic lists its basic designs first.
 - [Two simulated rounds destroyed all replicas of one set](two-rounds-destroyed-one-set.md)
 - [The mutations did not compile, and many were rarely detected](undetected-mutations.md)
 - [Cases that no test covered](untested-cases.md)
+- [Two seeds exceeded the latency limit without a fault](latency-limit-of-the-simulator.md)
 
 ## Structure and reviews
 
@@ -414,3 +422,4 @@ Each topic lists its basic designs first.
 - [A review of the arguments against further fixes](fixes-left-to-try.md)
 - [Findings of the correctness review](review-findings.md)
 - [Fixes that were withdrawn after failing tests](withdrawn-fixes.md)
+- [Work that failed CI, and what was kept of it](work-that-failed-ci.md)
