@@ -29,17 +29,20 @@ Each topic lists its basic designs first.
 - [One memory limit for a server](memory-limit.md)
 - [Clients could multiply allocations that no budget covered](memory-outside-budgets.md)
 - [One rule for lost writes](one-rule-for-lost-writes.md)
+- [A server with more load than CPUs](overload.md)
 - [A write above the buffer's size stalled all other volumes](oversized-write-stalled-other-volumes.md)
 - [A flush and a FUA write when all commits are such pairs](pairs-of-commits.md)
 - [A write to part of a block starved](partial-write-starved.md)
 - [Forks read their template through other servers' caches](peer-fetches.md)
 - [Fewer PUTs without dropping the entries' copies](put-rate.md)
 - [Memory of waiting requests and calls](request-memory.md)
+- [Sequential writes on two cores](sequential-writes-on-two-cores.md)
 - [The outage of one shard](shard-outage.md)
 - [One volume's stalled requests used up a shared budget](shared-budgets.md)
 - [Commits waited for the slowest peer](slow-peers.md)
 - [Commits stay slow after an outage of shards with little bandwidth](slow-recovery-of-saturated-shards.md) (superseded)
 - [Copies and discards of sparse volumes](sparse-copies.md)
+- [A fork prefetches its template's sequential reads](streams-in-the-working-set.md)
 - [A flush after a burst of writes](write-bursts.md)
 - [A write with two partial blocks starved](write-with-two-partial-blocks-starved.md)
 
@@ -49,6 +52,7 @@ Each topic lists its basic designs first.
 - [Membership, failure detection and recovery](failure-detection.md)
 - [A replaced server whose clock had stopped](stopped-clocks.md) (superseded)
 - [The cost of confirmations](cheap-confirmations.md)
+- [A clone of a virtual machine could prove the exit of a running server](clone-proved-an-exit.md)
 - [A congested server that missed one ping was replaced](congested-server-missed-ping.md)
 - [A fenced server kept a connection whose partial write waited for the store](fenced-server-kept-connection.md)
 - [A server whose renewals hung never learned of its takeover](hanging-renewal-hid-takeover.md)
@@ -58,6 +62,7 @@ Each topic lists its basic designs first.
 - [Rolling upgrades from one release only](one-previous-release.md)
 - [An owner whose commits succeeded fenced itself](owner-fenced-itself.md)
 - [An owner that could not commit kept its volumes](owner-that-cannot-commit.md)
+- [A restarted owner could not prove its exit without a peer set](owner-without-a-peer-set.md)
 - [Of two servers, an unreachable one was never evicted](pair-never-evicted.md)
 - [A paused owner was not replaced while the store was slow](paused-owner-on-a-slow-store.md)
 - [Confirming replies with peers](peer-confirmations.md)
@@ -66,6 +71,7 @@ Each topic lists its basic designs first.
 - [Reads that saturated the store fenced healthy servers](saturated-store-fenced-healthy-server.md)
 - [An outage of one shard fenced healthy servers](shard-outage-fenced-healthy-server.md)
 - [A starved server loses its lease](starved-server.md)
+- [The forced deletion of a damaged manifest fences its owner](unknown-owner-fence.md)
 - [Unforced requests displaced clients that were between two owners](use-checked-only-on-current-owner.md)
 
 ## Replication
@@ -157,6 +163,7 @@ Each topic lists its basic designs first.
 - [`host free` in a container disconnected a running gateway's device](host-free-in-a-container.md)
 - [A rebooted host proves its identity with an option](host-id.md)
 - [`attach` failed if its parent ignored SIGCHLD](ignored-sigchld.md)
+- [A restart of the agent guessed how an attachment had ended](interrupted-calls-of-the-agent.md)
 - [What an attach left behind](interrupted-starts.md)
 - [A gateway that was killed right after the connect lost its device](kill-right-after-the-connect.md)
 - [A late resume corrupted ext4](late-resume-corrupted-ext4.md)
@@ -203,6 +210,7 @@ Each topic lists its basic designs first.
 - [A gateway closed a client that was paused within a write](paused-client-lost-its-socket.md)
 - [A long backlog of a proxy replaced newer writes, and an outage closed healthy connections](proxy-backlog-above-the-read-ahead.md)
 - [The owner of a replicated volume missed a stop of its clock](replicated-owner-missed-stopped-clock.md)
+- [After a release, replies waited for their own connections' backlog](replies-waited-for-their-own-backlog.md)
 - [A short stop of the owner's clock hid an abandoned write](short-stop-of-an-owners-clock.md)
 - [Single-writer volumes](single-writer-volumes.md)
 - [A server took a sole client's writes for abandoned ones](sole-writer-counted-as-abandoned.md)
@@ -268,10 +276,12 @@ Each topic lists its basic designs first.
 - [GC dropped a snapshot whose link had no lease yet](gc-under-a-link-without-a-lease.md) (superseded)
 - [A rewrite of snapshots used up their limit, and could restart for ever](history-rewrites.md)
 - [`gc` never ended while manifests were unavailable](jobs-with-unavailable-manifests.md)
+- [The store requests of a short-lived fork](life-cycle-requests.md)
 - [A longer interval expired snapshots early](longer-snapshot-interval.md)
 - [Maintenance beside client load](maintenance-under-load.md)
 - [A durable hold keeps an attached snapshot](snapshot-holds.md)
 - [Forks kept too much data, and `gc` did not end](space-of-forks.md)
+- [Tombstones do not expire](tombstone-expiry.md)
 - [A wrong date that crossed a period boundary expired a history](wrong-date-across-a-period-boundary.md)
 - [One wrong date expired a history, and a backward step stopped a schedule](wrong-date-expired-history.md)
 
@@ -281,6 +291,7 @@ Each topic lists its basic designs first.
 - [An owner kept serving after the loss of both log states](both-log-states-damaged.md)
 - [`check` passed while a volume needed a lost log entry](check-missed-a-new-spill.md)
 - [`check` omitted the damage of a deleted snapshot that was mounted](check-of-a-leased-snapshot.md)
+- [An independent check of the promises, on real processes](check-of-all-promises.md)
 - [`check` blamed the next volume of a name](check-of-deleted-volumes.md)
 - [`check` misreported written volumes and damaged logs](check-of-written-volumes.md)
 - [`check` omitted lost objects](check-omitted-lost-objects.md)
@@ -352,6 +363,9 @@ Each topic lists its basic designs first.
 ## Tenants and backups
 
 - [Online, incremental backups](backups.md)
+- [Encryption at rest, and the purge of a tenant](encryption-at-rest.md)
+- [Four gaps around missing and destroyed keys](missing-keys-and-paused-purges.md)
+- [A rebuilt backup catalog could have lower run numbers than the lost one](run-numbers-of-a-rebuilt-catalog.md)
 - [Exact quotas without a transaction across volumes](tenant-quotas.md)
 - [Tenants' credentials, indexes and usage](tenants-labels-and-usage.md)
 
@@ -372,8 +386,10 @@ Each topic lists its basic designs first.
 
 - [The fleet: 150 servers on separate machines](fleet.md)
 - [Benchmark data that compresses like real files](benchmark-content.md)
-- [Benchmarks after the peer confirmations](benchmarks-after-peer-confirmations.md)
+- [Benchmarks after the peer confirmations](benchmarks-after-peer-confirmations.md) (superseded)
 - [Benchmarks of earlier releases](benchmarks-of-earlier-releases.md)
+- [Benchmarks of three versions](benchmarks-of-three-versions.md)
+- [Ceph RBD beside `replicated`](ceph-comparison.md)
 - [The first fleet runs, before release 0.1.0](fleet-first-runs.md)
 - [Fleets on one machine](fleet-on-one-machine.md)
 - [The fleet with slow machines](fleet-with-slow-machines.md)
@@ -392,6 +408,7 @@ Each topic lists its basic designs first.
 - [Two kernel tests timed out on a loaded machine](guest-was-slow-across-cpus.md)
 - [The kernel tests' guest](kernel-guest.md)
 - [The simulator's latency limit failed in one seed of several thousand](latency-limit-and-the-wait-for-a-close.md)
+- [Two seeds exceeded the latency limit without a fault](latency-limit-of-the-simulator.md)
 - [Expected failures that matched other bugs, and the tiers of the tests](narrow-expected-failures.md)
 - [Testing the replicated class](replication-proof.md)
 - [Three checks that had been loosened after failures](restored-latency-and-release-checks.md)

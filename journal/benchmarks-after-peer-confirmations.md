@@ -1,5 +1,7 @@
 # Benchmarks after the peer confirmations
 
+Superseded by [Benchmarks of three versions](benchmarks-of-three-versions.md).
+
 **Problem.** [Peer confirmations](peer-confirmations.md) were measured on an unoptimized build and an overloaded machine. Those runs could not show whether the goals are met.
 
 Release builds of `1360de2b` (old) and `605d731f` (new) alternated three times on an otherwise idle machine, by the [manual's method](../docs/benchmarks.md#method).

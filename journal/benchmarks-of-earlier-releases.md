@@ -111,7 +111,7 @@ SERVER_CORES='0-1 2-3 4-5' STORE_CORES=... CLIENT_CORES=... \
 | The same on Ceph RBD from Debian 12: three OSDs, untuned | 5.27 | 11.05 | | 3.48 |
 
 Each figure is one run. Ceph ran by `scripts/run-ceph-benchmark`, and its cores are those of the OSDs. Streaming
-and fsyncing alone had a p99 of 1.1 ms on that machine. On [separate machines](../docs/fleet.md#scaling), the p99 misses its goal of 20 ms.
+and fsyncing alone had a p99 of 1.1 ms on that machine. On [separate machines](fleet-with-slow-machines.md#scaling), the p99 misses its goal of 20 ms.
 
 ## Latency against cost
 
@@ -381,3 +381,131 @@ the server that does not own the volume. The cells are the median and the range 
 
 `NAME` acknowledges a write only once it is saved, so its rate is the queue depth divided by the commit
 latency. The gateway's throughput is under [Throughput](#throughput).
+
+## Snapshots and maintenance
+
+These predate format version 4. A repetition of the run with 40,000 volumes had not finished its fill after 14 minutes, beside two other loads, and was stopped.
+
+### Full volumes
+
+Servers have 2 cores of an AMD EPYC host, and the in-memory store has 50 ms of latency. A full volume has overwritten 1%
+of its blocks on each of 60 days, and keeps 30 snapshots. [The journal](maintenance-cost.md) has the commands and every run.
+
+| Operation | Result |
+|---|---|
+| `gc` of a full 20 GiB volume on a server without clients; it copies 7.5 GiB | 78 and 81 s, with 25,000 requests |
+| `check --quick` of that volume | 19 and 21 s |
+| `snapshot diff` of two of its days, with 52,236 ranges | 1.3 and 3.3 s |
+| `gc` of 10,000 volumes, 20 of them full with 1 GiB, on four servers | 187 s; the reference load's p99 goes from 75.5 to 76.4 ms |
+| 2,400 forks that are written and deleted at 10 a second, on four servers | Each is reclaimed about 15 s later; `volume list` stays at 0.12 s |
+| 900 concurrent snapshots of one volume | 3 s |
+
+### Many small volumes
+
+`FULL_COUNT=0 scripts/run-history-benchmark` runs `snapdisk bench fill-history`, `maintain-history` and `forks`.
+Each figure is from one run, with four servers of 2 cores each and an in-memory store with 50 ms of
+latency, on 12 cores of a 32-core AMD EPYC host whose other cores were busy. The cluster held 40,000
+volumes in families of 10, 1.2 million snapshots with differing contents, and 22 GiB. The servers
+were restarted after the fill, and the three without the reference load had a 1 GiB disk cache.
+
+| Operation | Result |
+|---|---|
+| `gc`, which deleted 10.9 GiB and copied 1.4 GiB | 350 s |
+| Volumes and snapshots read and verified during and after that `gc` | 5,155, all correct |
+| `snapshot run-schedules`, with all volumes due | 20 s |
+| `volume list` | 14 s: one GET for each volume, 250 at a time |
+| Store requests of an idle server (mean of the four, over 30 s) | 12 a second |
+
+| `bench reference` on one of the servers | Commit p50 | p99 | p99.9 | Cores | Peak RSS |
+|---|---|---|---|---|---|
+| Alone, 100 s | 64.7 ms | 76.0 ms | 77.2 ms | 0.38 | 458 MiB |
+| Then 520 s that include the listing, `gc` and schedules | 64.8 ms | 76.5 ms | 80.3 ms | 0.79 | 828 MiB |
+| The 350 s of `gc` within those | 64.9 ms | 76.8 ms | 80.8 ms | | |
+| Alone on an empty store, 620 s | 65.2 ms | 77.0 ms | 80.8 ms | 0.43 | 641 MiB |
+
+The other three servers peaked at 498 MiB. Give a loaded server 1 GiB during a full `gc`.
+
+With 50,000 volumes and a full `gc` in progress, `status`, `volume show`, `create`, `fork`, `restore`,
+`delete`, and `snapshot create`, `list` and `diff` each took 0.06 to 0.4 s. For one volume with 30
+snapshots, `gc` took 1.2 s and `check` 8.4 s.
+
+Each of 100 snapshots and forks of a live volume follows an unflushed write to a random block:
+
+| Volume | Snapshot p50 | p99 | Fork p50 | p99 |
+|---|---|---|---|---|
+| 1 GiB mapped | 208 ms | 211 ms | 362 ms | 368 ms |
+| The same, 1,000 forks deep (on an overloaded host) | 257 ms | 279 ms | 411 ms | 433 ms |
+| 1 TiB mapped, empty caches, writes anywhere | 360 ms | 415 ms | 514 ms | 569 ms |
+| A fork of that volume, writes in its first 1 GiB | 258 ms | 309 ms | 413 ms | 464 ms |
+
+These figures omit five round trips of a snapshot and five of a fork: two for the CLI's [proof of age](../docs/api.md#retries), one for the
+record of its key, and two for the copy of the snapshots or for a fork's version records. The rest of a snapshot takes four, and a fifth if a leaf of the map is not cached. The
+pages above the leaves are prefetched after a volume's first write, for up to 2 TiB of mapped blocks. 4,000 forks of one snapshot, 1,000 at a time, take 4.9 s.
+
+The 1 TiB volume was on a single server with 4 cores. It holds one repeated nonzero byte, which takes
+8.3 GiB in the store:
+
+```sh
+snapdisk volume create big-0 --size 1TiB    # prints the URI
+qemu-img bench -f raw -t writeback -w -s 1M -d 16 -c 1048576 --pattern=1 URI
+snapdisk bench forks --name big --existing --span 1TiB --burst 0
+```
+
+Stored bytes over unique live bytes, with nightly snapshots kept for 30 days, no compression and 1%
+to 30% of a 16 MiB volume rewritten each day (in simulated time; the command is at the top of
+`crates/maintenance/tests/life_cycle/history.rs`):
+
+| Writes | On day 60 | Worst of days 61 to 150 | Bytes copied per byte written |
+|---|---|---|---|
+| Single blocks, uniform | 1.09 to 1.26 | 1.37 | 0.4 to 2.7 |
+| Single blocks, skewed | 1.09 to 1.32 | 1.35 | 0.7 to 2.3 |
+| Extents of up to 256 KiB | 1.06 to 1.17 | 1.22 | 0.5 to 0.8 |
+
+## Gateways
+
+The costs below come from a 32-core virtual machine whose CPUs were oversubscribed about twice by other work,
+with the emulated store at 50 ms, over loopback. The load is `snapdisk bench reference --via
+gateway --span 64MiB --verify`: 40 volumes on one of three servers, 800 flushes a second.
+
+| Measure | Result |
+|---|---|
+| Memory per `--socket` attachment | 2.2 MiB proportional set size; 14 MiB resident, with the shared executable |
+| CPU per attachment, at 20 flushes and 10 reads a second | 0.9% of a core |
+| Added to the median flush (`bench idle`, 2 runs) | 0.2 to 0.3 ms |
+
+Resuming and reloading, on an 8-core AMD EPYC virtual machine ([every run](gateway-resume.md#results)):
+
+| Measure | Result | Command |
+|---|---|---|
+| Longest commit on ext4 when systemd's gateway is killed; 0.14 s without a fault | 0.64 to 1.80 s | `scripts/test-package` |
+| The same during `systemctl reload` | 0.30 to 0.37 s | the same |
+| Longest request on a socket during reloads: commits; sequential writes | 0.12 s; 0.33 to 0.47 s | `scripts/run-resume-benchmark stalls` |
+| Median throughput relative to `--no-resume`: 4 KiB random writes; sequential writes | 97%; 120% | `scripts/run-resume-benchmark throughput` |
+
+## The emulator
+
+The table has the worst and best run, with client and emulator on one 32-core AMD EPYC virtual machine. Other work
+kept its load average between 24 and 70, so the figures are lower bounds.
+
+| store | load | PUT | GET |
+|---|---|---|---|
+| memory, no latency | 4 KiB, 256 at once | 22,000 to 56,000 a second | 38,000 to 118,000 a second |
+| memory, no latency | 2 million objects of 64 bytes, 256 at once | 34,000 a second | 95,000 a second |
+| memory, no latency | 8 MiB, 32 at once | 2.6 to 6.7 GiB/s | 1.6 to 9.5 GiB/s |
+| memory, 50 ms | 4 KiB, one at a time | p50 50.8 to 51.0 ms | p50 50.8 to 50.9 ms |
+| memory, 50 ms | 4 KiB, 3,000 at once | 20,000 to 23,000 a second | 35,000 to 52,000 a second |
+| memory, 50 ms | 8 MiB, 64 at once | 1.7 to 3.9 GiB/s | 1.9 to 2.7 GiB/s |
+| disk, 50 ms | 4 KiB, one at a time | p50 51.0 to 51.2 ms | p50 51.0 to 51.1 ms |
+| disk, 50 ms | 4 KiB, 3,000 at once | 15,000 to 19,000 a second | 19,000 to 23,000 a second |
+| disk, 50 ms | 8 MiB, 64 at once | 1.0 to 1.9 GiB/s | 1.4 to 3.9 GiB/s |
+
+## A slow link to the store
+
+These are simulated times, on a link of 1 Gbit/s to a store with 50 ms of latency, for eight volumes of 16 MiB
+(`crates/server/tests/cluster/bandwidth.rs`, with and without its pacing):
+
+| Longest commit beside | Default | `--background-bandwidth 100MB` |
+|---|---|---|
+| Checkpoints | 112 ms | 90 ms |
+| Compaction | 77 ms | 63 ms |
+| Cold sequential reads | 227 ms | 69 ms |

@@ -56,7 +56,7 @@ Without pinning, the read p99 of 420 volumes was 8.1 and 8.9 ms, against 5.4 and
 | 260 `store` volumes on one server | 105; 135,000 | 63; 8,000 | 1.74 | 2.0 GiB |
 
 Every read of the first run was correct, and each server sent 46 PUTs a second. **The second run failed** after about 520 s, far behind its schedule, and its error message was not recorded.
-It made 2,400 GETs a second and one DELETE in all, against 622 DELETEs in the first, so presumably its checkpoints were starved and its reads went to the log. That is not confirmed.
+It made 2,400 GETs a second and one DELETE in all, against 622 DELETEs in the first, so presumably its checkpoints were starved and its reads went to the log. [A later test](overload.md) confirmed and fixed that.
 
 Two repetitions on `a188a71e`, with disk caches of 4 and 1 GiB, printed no error and no report before they were interrupted after 570 s, 40 and 170 s after their scheduled end.
 So the overload repeats, and the first run's error is still unknown. Beside them, 160 such volumes on one server ran for 500 s with correct reads: a commit p50 of 74 ms and
@@ -70,4 +70,4 @@ The other two then carried all 300 volumes through the store, with a p50 of 71 m
 **A server does not scale to 8 cores.** With plain connections and file-like data, in single runs of 5 to 6 s, 700 `store` volumes had a p50 of 428 ms on 3.7 of 8 cores.
 1,200 were overloaded on 4.2 cores, and 400 `replicated` volumes on each of three servers on 3.9, with the generator on 5 cores. A run with 16 cores gave no result before its timeout.
 The likely limit, which was not profiled, is that one task compresses all blocks of a log: 14,000 commits a second need 0.6 cores for that alone, and a replicated log holds its lock meanwhile.
-The next step is to compress a batch in its connection's task. Ceph was not measured again.
+The next step is to compress a batch in its connection's task. Ceph was [measured later](ceph-comparison.md).

@@ -36,3 +36,17 @@ A release build, 1,000 idle `--socket` attachments with one connection each, thr
 - A restart takes about 5 ms of CPU time for each attachment, which was not profiled.
 - A panic closes the connections of all sockets, since a request may be half read.
 - The unit has not run under systemd.
+
+## One link for each server, reconsidered
+A later measurement, with the same 1,000 attachments, shows what a shared link could save at most.
+
+| Cost | For 1,000 | For each attachment |
+|---|---|---|
+| All CPU time of the idle agent, without and with clients | 0.020 and 0.036 cores | 20 and 36 µs a second, of which the link is only a part |
+| All CPU time of the three servers, which includes the upkeep of the open volumes | 0.16 to 0.18 cores | Under 0.2 ms a second |
+| The link's messages | 1,000 a second | A heartbeat and its answer every 2 s |
+| The link's connection | 1,000 on each side | 1 of the agent's 7 descriptors |
+
+The agent is below half of its goal of 0.1 cores. The volumes of one host are spread over all servers, so with 150 servers a link would carry only about 7 of these attachments, and
+busy ones would rarely share a wake-up. A shared link would need flow control for each volume, and its close would no longer prove the absence of one gateway, on which expiry and
+the replacement after a reboot rely. It was not built. The attachments share their threads, timers and memory limit.

@@ -50,8 +50,22 @@ Debug builds. The peak is the highest `VmHWM` of the three servers.
 | 4,000 connections | 2 GiB | 1,279 |
 | `mixed_load_and_a_store_outage_stay_below_the_limit` | 512 MiB | 337 |
 
-**The smallest limit is still exceeded at times**, in the seconds after an outage. The suspected cause is the reload of evicted `replicated` writes of 32 MiB:
-they have left the write buffer, and the log bounds its entries in flight by count, not by bytes. That was not confirmed.
+### The excess at 512 MiB
+
+The peak of 559 MiB came in the seconds after the outage. The suspect was the reload of evicted `replicated` writes of 32 MiB: they have left the write buffer, and the log
+bounded its entries in flight by count. An independent test, by a model, bounded those entries and the reads of evicted batches in bytes, and alternated release builds under *bulk*:
+
+| Limit | Build | Peak RSS in MiB, for each run |
+|---|---|---|
+| 512 MiB | By count | 465, 428, 448, 458, 415, 452 |
+| 512 MiB | In bytes | 493, 439, 444, 425, 492, 466 |
+| 768 MiB | In bytes | 524, 561, 520, 509 |
+
+**So the guess was wrong**, or this load rarely meets that case. The bounds stay, since they remove a worst case of 256 MiB. The likelier cause is that each stage admits one request
+of any size, even under pressure, and a server with replicas has about a dozen stages: 32 MiB in each nearly fill 512 MiB. No threshold can change that.
+A server with a replica directory therefore now requires 768 MiB, where a quarter of the limit stayed free.
+
+The index of dirty blocks is a second gap, and a known issue. A volume's share is at least a 64th of its budget, so hundreds of volumes whose checkpoints all fail can exceed the limit.
 
 ## What the limit does not guarantee
 

@@ -25,3 +25,18 @@ manifest no running server can read would stall instead of naming the cause.
 
 **Tests.** `old_server_that_returns_after_the_activation_is_reported_and_gets_no_gateway` and
 `exits_when_a_later_release_has_activated_its_format`.
+
+## The window before the idle manifests are rewritten
+
+An older server that returns just after the activation can acquire a volume whose manifest still has the older frame. Three rules were considered for format version 4,
+and none was built, so this remains a known issue.
+
+| Rule | Why not |
+|---|---|
+| Rewrite the manifests before the activation | A server that reads any frame of the new version takes it as proof of the activation. So the first rewritten manifest would activate the features. |
+| Write the new frames first, and activate the features after the rewrite | The store would need two versions, at about 30 checks. One manifest that the store refuses would also block all features. |
+| No timeout for an unreachable older server | An upgrade would need an operator after the loss of a machine. |
+
+An independent test, by a model, paused the last server of commit `1360de2b` under checked load, and resumed it just after the activation. It did so once with the real
+timeout of 15 minutes, and once with a firewall that refused the server's connections. The server refused three commands with "upgrade snapdisk", and exited after 2 s and 10 s.
+No read was wrong. Those clusters had few volumes, so the window was short.

@@ -36,7 +36,7 @@ the wrong order.
 | When to mark | In the acquisition's CAS. The next checkpoint without a client removes the mark. | At the first connection, which costs a further CAS. |
 | State of a peer | A random stream identifier for each owner. Forgetting one is always safe, so the table is bounded. | A list of fenced logs, which could never be trimmed. |
 | Reclaiming an unfenced log | Only after a scan of all manifests finds no mark and no unreadable manifest. So `Reclaimed` implies that no fence is needed. | Keeping its member entry for ever. |
-| Proof of an exit | A locked file in the server's directories lists its earlier holders. Or the PID is absent on the same boot, PID namespace and advertised host. | The boot identifier alone, which the clones of a booted virtual machine share. |
+| Proof of an exit | A locked file in the server's directories lists its earlier holders. Or the PID is absent on the same boot, PID namespace and advertised host, and [this kernel has run the process](clone-proved-an-exit.md). | The boot identifier alone, which the clones of a booted virtual machine share. |
 | An isolated owner | It keeps its old set, and uses the store, while the log of a silent member is open. | Shrinking to its own domain, whose loss would then need an operator. |
 | The forced deletion of an unreadable manifest | It needs no fence. It does not tell a live owner either, so a fence would add no promise. | Fencing every closed log, which could block the last resort. |
 

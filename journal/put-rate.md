@@ -25,7 +25,9 @@ the interval to keep entries near 1.25 MiB.
 | While the set acknowledges every record, the replicated log's state is replaced once in a lease duration, or after 16 MiB | 1 | Replicas and a takeover's tail hold up to 16 MiB more. |
 | `replicated` volumes checkpoint after twice the interval | 2; measured 1.9 | A drain or a takeover finds twice as many writes without a checkpoint. |
 
-Members trim only what a log state proves, so the later state loses no protection. Once the store acknowledges a record first, a member may skip it, and the state follows within 0.5 s as before.
+**The third change was reverted** after an independent review, by a model. The review found no record that the rule missed: a member skips only what the store has acknowledged
+first, and the state then followed within 0.5 s. The loss of all three disks is reported in any case. But the rule extended the time in which only the replicas reveal a lost entry from
+0.5 to 2 s, had no test or mutation, and by calculation saved nothing above about 130 volumes. The `replicated` figures below include its saving of about one PUT a second.
 
 ## Results
 

@@ -58,7 +58,23 @@ In virtual time, `fleet/outage_recovery.rs` requires 6 s for both classes, and 1
 
 - The 33 s above are optimistic. In 30 seeds on later code, the longest commit exceeded 40 s in 8 and reached 46 s, so that remains a known issue. The worst median was 9.4 s. It exceeded 10 s in one of about 60 later runs,
   against three of ten without the scheduler, so that remains a known issue too.
-- If a store returns from an outage with twice its latency, clients' reads get half a request in flight on the log's shard, for up to 60 s.
 - `commits_end_soon_after_an_outage_of_slow_shards` still fails. On its shards of 0.93 MB/s, commits take 2 to 3 s even before the outage. The best setting
   settled after 43 to 57 s, against a limit of 45.
 - A cache that cannot hold an outage's writes makes reads and checkpoints fetch them. No priority keeps those reads fast under a limit that is below their rate.
+
+## Reads that starved after an outage
+
+On [18 machines](fleet-with-slow-machines.md), single reads took 15 s long after an outage. For 60 s after one, any delay of the log's writes lowered the limit of clients' reads to
+half a request, even if a slow machine or a slower store had caused it. Then fewer reads cannot end the delay, so the limit stayed there.
+An independent test, by a model, showed that in virtual time, with a store whose latency rises from 50 to 120 ms 15 s after an outage. The fleet was not run again, so its cause is inferred.
+
+Reads now yield only until the first of their queue has waited a multiple of those writes' latency. On a saturated shard that latency is seconds, so they yield as before.
+
+| Multiple | Uncached reads on the slower store: median; longest, s | The saturated fleet, 8 seeds: median commit; longest commit, s |
+|---|---|---|
+| None | 30.1; 46.8 | 6.2 to 9.2; 43.8 |
+| 8 | 1.3; 7.0 | 6.3 to 8.8; 42.5 |
+| **4** | 0.8; 4.1 | 6.3 to 9.2; 41.4 |
+| 2 | 0.4; 2.5 | Not measured |
+
+Such a read needs several GETs, since the test's servers cache no map page. With 4, the saturated fleet had commits of over a second for 59 to 60 s of the outage's minute, against 54 to 60.

@@ -11,6 +11,8 @@
 
 **Still open.** Only a complete copy frees an ancestor. While each generation is shorter than a copy, the deleted ancestors stay, each
 with the segments that its descendants inherit. `generations_that_are_shorter_than_a_copy_accumulate_no_ancestors` is expected to fail.
+A fork could instead copy only its parent's own segments, and then move its pin to the grandparent. That was not built. It pins a retired snapshot, which the parent's collector assumes
+never happens, and the origin marker, `check` and backups all assume that a volume has one origin for life.
 
 **Tests.** Those of `life_cycle/forks.rs`.
 

@@ -63,6 +63,9 @@ pub struct BackupInfo {
     pub omitted_volume_count: u64,
     /// The bytes that the request that completed it wrote to the location.
     pub transferred_bytes: u64,
+    /// It was found by its index after the loss of the location's catalog. It may have been pruned, so
+    /// verify it before relying on it.
+    pub is_recovered: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -10,6 +10,12 @@ use crate::ApiError;
 pub struct TenantInfo {
     pub name: String,
     pub created_at_unix_seconds: u64,
+    /// Whether its volumes are encrypted. That is decided when the tenant is created.
+    #[serde(default)]
+    pub is_encrypted: bool,
+    /// A purge has started, and has not finished.
+    #[serde(default)]
+    pub is_purging: bool,
     /// The quota for `volume_count`. Null for none.
     pub max_volumes: Option<u64>,
     /// The quota for `provisioned_bytes`. Null for none.
@@ -24,6 +30,25 @@ pub struct TenantInfo {
     pub io: Option<CumulativeIo>,
     /// Why the tenant's record cannot be read, or which volumes the sums omit.
     pub problem: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PurgeTenantReport {
+    pub name: String,
+    /// Excludes the volumes that an earlier attempt has deleted.
+    pub deleted_volume_count: u64,
+    /// All of the tenant's data was encrypted, and neither the store nor a server has a usable key.
+    /// Backups keep their own copies of the keys.
+    pub is_unreadable: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RewrapKeysReport {
+    /// The fingerprint of the master key that now wraps the tenants' keys.
+    pub master_key: String,
+    pub key_count: u64,
+    /// One message for each key that could not be unwrapped.
+    pub problems: Vec<String>,
 }
 
 /// The requests that were executed since a volume's creation.

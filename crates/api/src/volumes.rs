@@ -12,6 +12,9 @@ pub struct VolumeInfo {
     pub id: String,
     #[serde(default)]
     pub tenant: Option<String>,
+    /// Whether its writes are encrypted with its tenant's key.
+    #[serde(default)]
+    pub is_encrypted: bool,
     #[serde(default)]
     #[schema(value_type = BTreeMap<String, String>)]
     pub labels: Labels,

@@ -64,6 +64,22 @@ async fn returns_the_last_error_after_the_retry_duration() {
 }
 
 #[tokio::test]
+async fn refusal_of_an_older_server_asks_for_its_upgrade() {
+    for message in [
+        "unknown path; see /openapi.json",
+        "unknown query parameter \"label\"; see /openapi.json",
+        "Failed to deserialize the JSON body into the target type: tenant: unknown field `tenant`",
+    ] {
+        let body = serde_json::json!({ "code": "invalid_argument", "message": message });
+        let response = format!("HTTP/1.0 400 Bad Request\r\n\r\n{body}");
+        let (client, _server) = start_server(vec![response], Duration::ZERO).await;
+        let error = client.get_status().await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::InvalidArgument);
+        assert!(error.message.contains("upgrade that server") && error.message.contains(message));
+    }
+}
+
+#[tokio::test]
 async fn job_without_a_report_starts_again() {
     let truncated = "HTTP/1.0 200 OK\r\n\r\n{\"progress\":{\"completed_volume_count\":1,\"total_volume_count\":2}}\n";
     let complete =

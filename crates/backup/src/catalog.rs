@@ -6,13 +6,16 @@
 //! catalog shows to be garbage, and a prune can pause for any time.
 
 use snapdisk_api::{ApiError, BackupInfo, ErrorCode};
-use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_record, swap_record};
-use snapdisk_runtime::Runtime;
+use snapdisk_records::{
+    ObjectError, SwapOutcome, Versioned, find_record_damage, read_required_record, swap_record,
+};
 
-use crate::format::{Backup, CATALOG_KEY, Catalog, INDEXES_PREFIX, Run, RunNumber, Scope};
+use crate::format::{Backup, CATALOG_KEY, Catalog, Run, RunNumber, Scope};
 use crate::location::LocationClient;
 
 const MAX_ENTRY_COUNT: usize = 10_000;
+/// Each further repair requires that the catalog was damaged again during the previous one.
+const MAX_REPAIR_COUNT: u32 = 10;
 
 impl Catalog {
     /// Returns the backups that users see, oldest first.
@@ -84,50 +87,67 @@ impl Backup {
             snapshot_count: self.snapshot_count,
             omitted_volume_count: self.omitted_volume_count,
             transferred_bytes: self.transferred_bytes,
+            is_recovered: self.is_recovered(),
         }
     }
 }
 
 impl LocationClient {
-    /// Returns an empty catalog for a location without one.
+    /// Rebuilds a missing or corrupt catalog, without storing the result.
     pub async fn read_catalog(&self) -> Result<Catalog, ObjectError> {
-        let stored = read_record(&self.store, CATALOG_KEY).await?;
-        Ok(stored.map(|stored| stored.value).unwrap_or_default())
+        match self.read_object(CATALOG_KEY).await {
+            Err(error) if error.is_damage() => self.rebuild_catalog().await,
+            result => result,
+        }
     }
 
     /// Returns a stored catalog that the idempotent `edit` leaves unchanged, or its stored result.
     pub async fn edit_catalog(
         &self,
-        runtime: &Runtime,
         mut edit: impl FnMut(&mut Catalog) -> Result<(), ApiError>,
     ) -> Result<Catalog, ApiError> {
-        let mut stored = self.read_catalog_for_edit().await?;
+        let mut stored = self.read_or_create_catalog().await?;
         loop {
-            let current = stored.as_deref().cloned().unwrap_or_default();
-            let mut next = current.clone();
+            let mut next = stored.value.clone();
             edit(&mut next)?;
-            if next == current {
-                return Ok(current);
+            if next == stored.value {
+                return Ok(next);
             }
-            next.commit_id = runtime.random_u64();
-            let etag = stored.as_ref().map(|stored| &stored.etag);
-            match swap_record(&self.store, CATALOG_KEY, etag, next).await? {
-                SwapOutcome::Applied(applied) => return Ok(applied.value),
-                SwapOutcome::Superseded(other) => stored = Some(other),
-            }
+            next.commit_id = self.runtime.random_u64();
+            stored = match swap_record(&self.store, CATALOG_KEY, Some(&stored.etag), next).await {
+                Ok(SwapOutcome::Applied(applied)) => return Ok(applied.value),
+                Ok(SwapOutcome::Superseded(other)) => other,
+                Err(error) if error.is_damage() => self.read_or_create_catalog().await?,
+                Err(error) => return Err(error.into()),
+            };
         }
     }
 
-    /// A new catalog would repeat the numbers of a lost one, and make all of its backups garbage.
-    async fn read_catalog_for_edit(&self) -> Result<Option<Versioned<Catalog>>, ObjectError> {
-        if let Some(stored) = read_record(&self.store, CATALOG_KEY).await? {
-            return Ok(Some(stored));
+    async fn read_or_create_catalog(&self) -> Result<Versioned<Catalog>, ObjectError> {
+        let mut result = read_required_record(&self.store, CATALOG_KEY).await;
+        for _ in 0..MAX_REPAIR_COUNT {
+            if result.as_ref().is_err_and(ObjectError::is_damage) {
+                result = self.repair_catalog().await;
+            }
         }
-        let has_index = !self.store.list_page(INDEXES_PREFIX, None).await?.objects.is_empty();
-        match read_record(&self.store, CATALOG_KEY).await? {
-            None if has_index => Err(ObjectError::Missing { key: CATALOG_KEY.to_owned() }),
-            stored => Ok(stored),
-        }
+        result
+    }
+
+    /// Replaces a missing or certainly corrupt catalog with a rebuilt one.
+    async fn repair_catalog(&self) -> Result<Versioned<Catalog>, ObjectError> {
+        let Some(damage) = find_record_damage::<Catalog>(&self.store, CATALOG_KEY).await? else {
+            return read_required_record(&self.store, CATALOG_KEY).await;
+        };
+        let commit_id = self.runtime.random_u64();
+        let catalog = Catalog { commit_id, ..self.rebuild_catalog().await? };
+        // The first run of a location is no damage, and must not log a warning.
+        let outcome = if damage.get_etag().is_none() && catalog.last_run == 0 {
+            swap_record(&self.store, CATALOG_KEY, None, catalog).await?
+        } else {
+            damage.replace_record(&self.store, catalog).await?
+        };
+        let (SwapOutcome::Applied(stored) | SwapOutcome::Superseded(stored)) = outcome;
+        Ok(stored)
     }
 }
 
@@ -150,6 +170,7 @@ mod tests {
             omitted_volume_count: 0,
             transferred_bytes: 0,
             retired_after_run: None,
+            recovered_index_key: None,
         }
     }
 

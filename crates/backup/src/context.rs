@@ -17,7 +17,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use crate::location::{BackupConnector, Locations};
 
 const MAX_CONCURRENT_TASKS: usize = 64;
-/// Each lists up to `max_listed_block_count` blocks, at about 100 bytes a block.
+/// Each holds up to three windows of `max_listed_block_count` blocks, at about 100 bytes a block.
 const MAX_CONCURRENT_LARGE_VOLUMES: usize = 6;
 const MAX_SMALL_VOLUME_BLOCK_COUNT: u64 = 4096;
 
@@ -29,7 +29,7 @@ pub struct BackupConfig {
     pub transfer_budget_bytes: usize,
     /// Limits the transfers of a server whose volumes have clients. See `journal/backups.md`.
     pub busy_bytes_per_second: u64,
-    /// The block locations that one volume's task holds at once.
+    /// The blocks of one window of a volume's map.
     pub max_listed_block_count: usize,
     /// An interrupted copy of a volume repeats the work of about this long.
     pub progress_interval: Duration,

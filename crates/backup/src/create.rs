@@ -13,10 +13,11 @@ use crate::dispatch::{
 };
 use crate::family::plan_levels;
 use crate::format::{Backup, Catalog, Index, IndexEntry, RecordId, RunNumber, Scope};
+use crate::keys::collect_keys;
 use crate::location::{Access, LocationClient};
 use crate::tasks::copy::CopyTask;
 use crate::tasks::scan::{ScanTask, ScannedVolume};
-use crate::tenants::read_quotas;
+use crate::tenants::read_tenants;
 
 /// Each further attempt requires that another request has completed the run, or a prune has ended it.
 const MAX_ATTEMPT_COUNT: u32 = 3;
@@ -112,12 +113,13 @@ impl Coordinator<'_> {
             }
             Ok(())
         };
-        let catalog = location.edit_catalog(&context.runtime, join_run).await?;
+        let catalog = location.edit_catalog(join_run).await?;
         if let Some(report) = self.find_own_report(&catalog) {
             return Ok(Some(report));
         }
-        let Copies { entries, transferred_bytes, problems } =
+        let Copies { mut entries, transferred_bytes, mut problems } =
             self.copy_volumes(&catalog, run, scan).await?;
+        let keys = collect_keys(context, &mut entries, &mut problems).await?;
         if !problems.is_empty() && !self.request.omit_failed {
             // A prune may have deleted the objects of an ended run, which then caused the problems.
             let is_open = location.read_catalog().await?.is_run_open(run);
@@ -125,13 +127,10 @@ impl Coordinator<'_> {
         }
         let ClusterRecord { settings, settings_source, .. } =
             read_required_record(&context.store, CLUSTER_RECORD_KEY).await?.value;
-        let index = Index {
-            settings,
-            is_retention_unknown: settings_source.is_retention_unknown(),
-            tenants: read_quotas(context, &entries, self.names.is_empty()).await?,
-            volumes: remove_duplicate_names(entries.into_values().collect()),
-        };
-        let named = || index.volumes.iter().filter(|entry| entry.name.is_some());
+        let (tenants, encrypted_tenants) =
+            read_tenants(context, &entries, self.names.is_empty()).await?;
+        let volumes = remove_duplicate_names(entries.into_values().collect());
+        let named = || volumes.iter().filter(|entry| entry.name.is_some());
         let mut backup = Backup {
             number: run,
             scope: self.scope,
@@ -144,19 +143,31 @@ impl Coordinator<'_> {
             omitted_volume_count: problems.len() as u64,
             transferred_bytes,
             retired_after_run: None,
+            recovered_index_key: None,
+        };
+        let index = Index {
+            backup: backup.clone(),
+            settings,
+            is_retention_unknown: settings_source.is_retention_unknown(),
+            tenants,
+            encrypted_tenants,
+            keys,
+            volumes,
         };
         backup.transferred_bytes += location.create_object(&backup.get_index_key(), &index).await?;
         let complete_run = |catalog: &mut Catalog| {
             catalog.complete_run(&backup);
             Ok(())
         };
-        let catalog = location.edit_catalog(&context.runtime, complete_run).await?;
+        let catalog = location.edit_catalog(complete_run).await?;
         Ok(self.find_own_report(&catalog).map(|report| BackupReport { problems, ..report }))
     }
 
     fn find_own_report(&self, catalog: &Catalog) -> Option<BackupReport> {
         let identity = (self.request_id.0, self.scope);
-        let backup = catalog.backups.iter().find(|it| (it.request_id, it.scope) == identity)?;
+        // The index of a recovered backup may have been written after a prune had ended its run.
+        let mut backups = catalog.backups.iter().filter(|it| !it.is_recovered());
+        let backup = backups.find(|it| (it.request_id, it.scope) == identity)?;
         Some(BackupReport { backup: Some(backup.describe_backup()), problems: Vec::new() })
     }
 
@@ -263,7 +274,7 @@ impl Coordinator<'_> {
         catalog: &Catalog,
     ) -> Result<BTreeMap<VolumeId, IndexEntry>, ObjectError> {
         let mut bases = BTreeMap::<VolumeId, IndexEntry>::new();
-        let backups = catalog.iterate_live_backups().rev();
+        let backups = catalog.iterate_live_backups().rev().filter(|it| !it.is_recovered());
         let backups = backups.filter(|it| it.scope.cluster == self.scope.cluster);
         let max_count = if self.request.full { 0 } else { MAX_BASE_COUNT };
         for backup in Vec::from_iter(backups.take(max_count)) {

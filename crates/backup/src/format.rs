@@ -8,10 +8,11 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use snapdisk_format::cluster::Settings;
+use snapdisk_format::encryption::{KeyName, KeyRecord};
 use snapdisk_format::envelope::Record;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::root::Root;
-use snapdisk_format::{SegmentId, SnapshotId, VolumeId};
+use snapdisk_format::{KeyId, SegmentId, SnapshotId, VolumeId};
 
 pub const CATALOG_KEY: &str = "backups/catalog";
 pub const INDEXES_PREFIX: &str = "backups/indexes/";
@@ -81,22 +82,36 @@ pub struct Backup {
     pub transferred_bytes: u64,
     /// Set by a prune, to the catalog's `last_run`. No later run references this backup's objects.
     pub retired_after_run: Option<RunNumber>,
+    /// Set if the catalog was rebuilt from this index. The backup may then lack objects.
+    pub recovered_index_key: Option<String>,
 }
 
 impl Backup {
     pub fn get_index_key(&self) -> String {
-        format!("{INDEXES_PREFIX}{:016x}/{:016x}", self.number, self.index_id)
+        let format_key = || format!("{INDEXES_PREFIX}{:016x}/{:016x}", self.number, self.index_id);
+        self.recovered_index_key.clone().unwrap_or_else(format_key)
+    }
+
+    pub fn is_recovered(&self) -> bool {
+        self.recovered_index_key.is_some()
     }
 }
 
 /// The content of one backup.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Index {
+    /// The entry from which a lost catalog is rebuilt. Its `transferred_bytes` exclude the index.
+    pub backup: Backup,
     pub settings: Settings,
     pub is_retention_unknown: bool,
     pub volumes: Vec<IndexEntry>,
     /// Each tenant's quotas: the number of its volumes, and the sum of their sizes.
     pub tenants: BTreeMap<String, (Option<u64>, Option<u64>)>,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub encrypted_tenants: BTreeSet<String>,
+    /// The wrapped keys of `volumes`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub keys: Vec<KeyRecord>,
 }
 
 impl Record for Index {
@@ -109,6 +124,8 @@ pub struct IndexEntry {
     /// `None` for a volume of which the backup has only the roots that its forks share.
     pub name: Option<String>,
     pub tenant: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key_id: Option<KeyId>,
     pub size_bytes: u64,
     pub snapshot_count: u64,
     pub parent: Option<VolumeId>,
@@ -116,6 +133,12 @@ pub struct IndexEntry {
     pub fork_sources: BTreeSet<SnapshotId>,
     /// The result of [`compute_digest`] for the cluster's manifest.
     pub digest: u64,
+}
+
+impl IndexEntry {
+    pub fn get_key_name(&self) -> Option<KeyName> {
+        Some(KeyName { tenant: self.tenant.clone()?, id: self.key_id? })
+    }
 }
 
 /// Returns a digest of what a backup stores of `manifest`, apart from the sources of forks.

@@ -7,11 +7,13 @@
 //! The server that receives a request coordinates it, and all servers execute its tasks.
 
 mod catalog;
+mod catalog_recovery;
 mod context;
 mod create;
 mod dispatch;
 mod family;
-mod format;
+pub mod format;
+mod keys;
 mod list;
 mod location;
 mod map_window;

@@ -37,7 +37,8 @@ pub(crate) enum Access {
 
 #[derive(Clone)]
 pub(crate) struct LocationClient {
-    runtime: Runtime,
+    pub runtime: Runtime,
+    pub access: Access,
     /// For messages. Unlike the request's text, it cannot contain a secret.
     pub name: String,
     pub store: Store,
@@ -87,8 +88,11 @@ impl Locations {
         let config = StoreConfig { is_hedging_enabled: false, ..StoreConfig::default() };
         let mut store = Store::new(runtime.clone(), shard.backend.clone(), config.clone());
         match runtime.timeout(FIRST_RESPONSE_TIMEOUT, store.get(CLUSTER_RECORD_KEY)).await {
-            Ok(Ok(None)) => {}
-            Ok(Ok(Some(_))) => return Err(refuse("it is the store of a cluster".into())),
+            Ok(Ok(Some(_))) if access == Access::Write => {
+                return Err(refuse("it is the store of a cluster".into()));
+            }
+            // A server that was started on the location by mistake must not prevent a restore.
+            Ok(Ok(_)) => {}
             Ok(Err(error)) => return Err(refuse(error.to_string())),
             Err(timeout) => {
                 let cause = store.get_outage().map(|outage| outage.last_error.to_string());
@@ -103,7 +107,7 @@ impl Locations {
             let backend = backend.map_err(|error| refuse(error.to_string()))?;
             store = Store::new(runtime.clone(), backend, config);
         }
-        Ok(LocationClient { runtime: runtime.clone(), name, store: store.limit_retries() })
+        Ok(LocationClient { runtime: runtime.clone(), access, name, store: store.limit_retries() })
     }
 }
 

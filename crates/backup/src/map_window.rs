@@ -1,6 +1,7 @@
 //! Lists how two roots differ, in parts of bounded size.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use snapdisk_blockmap::map::{Difference, ItemKind, MapItem, diff_window};
 use snapdisk_blockmap::object_cache::ObjectCache;
@@ -8,6 +9,9 @@ use snapdisk_format::manifest::Manifest;
 use snapdisk_format::root::Root;
 use snapdisk_format::{BlockIndex, Location};
 use snapdisk_records::ObjectError;
+use snapdisk_runtime::{Runtime, Task};
+
+use crate::Context;
 
 /// The differences within one range of blocks.
 #[derive(Default)]
@@ -30,23 +34,52 @@ impl MapWindow {
     }
 }
 
-pub(crate) struct WindowReader<'a> {
-    object_cache: &'a ObjectCache,
-    roots: [&'a Root; 2],
-    max_block_count: usize,
-    first_block: BlockIndex,
+/// Lists each window while the caller works on the previous one.
+pub(crate) struct WindowReader {
+    runtime: Runtime,
+    comparison: Arc<Comparison>,
+    next_window: Option<Task<Result<(MapWindow, BlockIndex), ObjectError>>>,
+    is_started: bool,
 }
 
-impl<'a> WindowReader<'a> {
-    pub fn new(object_cache: &'a ObjectCache, roots: [&'a Root; 2], max_count: usize) -> Self {
-        Self { object_cache, roots, max_block_count: max_count.max(1), first_block: BlockIndex(0) }
+impl WindowReader {
+    pub fn new(context: &Context, object_cache: &ObjectCache, roots: [&Root; 2]) -> Self {
+        let comparison = Arc::new(Comparison {
+            object_cache: object_cache.clone(),
+            roots: roots.map(Root::clone),
+            max_block_count: context.config.max_listed_block_count.max(1),
+        });
+        Self { runtime: context.runtime.clone(), comparison, next_window: None, is_started: false }
     }
 
     /// Returns `None` after the last window.
     pub async fn read_window(&mut self) -> Result<Option<MapWindow>, ObjectError> {
-        if self.first_block == BlockIndex::MAX {
-            return Ok(None);
+        let (window, end_block) = match self.next_window.take() {
+            Some(task) => task.await?,
+            None if self.is_started => return Ok(None),
+            None => self.comparison.clone().list_window(BlockIndex(0)).await?,
+        };
+        self.is_started = true;
+        if end_block != BlockIndex::MAX {
+            let listing = self.comparison.clone().list_window(end_block);
+            self.next_window = Some(self.runtime.spawn_background(listing));
         }
+        Ok(Some(window))
+    }
+}
+
+struct Comparison {
+    object_cache: ObjectCache,
+    roots: [Root; 2],
+    max_block_count: usize,
+}
+
+impl Comparison {
+    /// Also returns the first block of the next window, or [`BlockIndex::MAX`] after the last one.
+    async fn list_window(
+        self: Arc<Self>,
+        first_block: BlockIndex,
+    ) -> Result<(MapWindow, BlockIndex), ObjectError> {
         let (mut window, mut end_block) = (MapWindow::default(), BlockIndex::MAX);
         let visit = |difference| {
             let (item, location) = match difference {
@@ -66,10 +99,9 @@ impl<'a> WindowReader<'a> {
             }
             end_block
         };
-        let [old, new] = self.roots;
-        diff_window(self.object_cache, old, new, self.first_block, visit).await?;
-        self.first_block = end_block;
-        Ok(Some(window))
+        let [old, new] = &self.roots;
+        diff_window(&self.object_cache, old, new, first_block, visit).await?;
+        Ok((window, end_block))
     }
 }
 

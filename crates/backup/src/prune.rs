@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use snapdisk_api::{ApiError, ErrorCode, PruneBackupsReport, PruneBackupsRequest};
+use snapdisk_format::envelope::Record;
 use snapdisk_records::ObjectError;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Context;
 use crate::format::{
-    Catalog, INDEXES_PREFIX, Index, PACKS_PREFIX, RECORDS_PREFIX, RunNumber, VolumeRecord,
+    Backup, Catalog, INDEXES_PREFIX, Index, PACKS_PREFIX, RECORDS_PREFIX, RunNumber, VolumeRecord,
     parse_run_number,
 };
 use crate::location::{Access, LocationClient};
@@ -48,7 +49,7 @@ pub(crate) async fn prune_cluster_backups(
             let mut catalog = location.read_catalog().await?;
             remove_entries(&mut catalog).map(|()| catalog)?
         } else {
-            location.edit_catalog(&context.runtime, remove_entries).await?
+            location.edit_catalog(remove_entries).await?
         };
         let retired = catalog.backups.iter().filter(|it| it.retired_after_run.is_some());
         let mut report = PruneBackupsReport {
@@ -73,7 +74,8 @@ pub(crate) async fn prune_cluster_backups(
                 && !referenced_keys.contains(&xxh3_64(key.as_bytes()))
         };
         for prefix in [INDEXES_PREFIX, RECORDS_PREFIX, PACKS_PREFIX] {
-            delete_garbage(&location, prefix, is_garbage, request.dry_run, &mut report).await?;
+            delete_garbage(&location, &catalog, prefix, is_garbage, request.dry_run, &mut report)
+                .await?;
         }
         Ok(report)
     };
@@ -99,8 +101,8 @@ fn select_entries(
         if is_expired || request.backups.contains(&backup.number) {
             numbers.insert(backup.number);
         } else {
-            // A backup that lacks a volume must not displace the last one that has it.
-            *kept_count += u32::from(backup.omitted_volume_count == 0);
+            // A backup that may lack a volume must not displace the last one that has it.
+            *kept_count += u32::from(backup.omitted_volume_count == 0 && !backup.is_recovered());
         }
     }
     for run in &catalog.open_runs {
@@ -113,7 +115,7 @@ fn select_entries(
 }
 
 /// Returns the hashes of the keys that the backups of `catalog` reference. A collision only keeps
-/// garbage. Fails if any index or record is unreadable.
+/// garbage. Fails if any index or record is unreadable, unless a recovered backup lacks it.
 async fn list_referenced_keys(
     location: &LocationClient,
     catalog: &Catalog,
@@ -123,36 +125,58 @@ async fn list_referenced_keys(
     for backup in &catalog.backups {
         let index_key = backup.get_index_key();
         hashes.insert(hash_key(&index_key));
-        let index: Index = location.read_object(&index_key).await?;
+        let Some(index) = read_part::<Index>(location, backup, &index_key).await? else { continue };
         let mut keys = Vec::from_iter(index.volumes.iter().map(|entry| entry.record.get_key()));
         keys.retain(|key| hashes.insert(hash_key(key)));
         let mut records = stream::iter(keys)
-            .map(|key| async move { location.read_object::<VolumeRecord>(&key).await })
+            .map(|key| async move { read_part::<VolumeRecord>(location, backup, &key).await })
             .buffer_unordered(MAX_CONCURRENT_RECORD_READS);
         while let Some(record) = records.try_next().await? {
-            hashes.extend(record.packs.iter().map(|pack| hash_key(&pack.get_key())));
+            let packs = record.iter().flat_map(|record| &record.packs);
+            hashes.extend(packs.map(|pack| hash_key(&pack.get_key())));
         }
     }
     Ok(hashes)
 }
 
+/// Returns `None` for a missing object of a recovered backup, which an earlier prune may have deleted.
+async fn read_part<T: Record>(
+    location: &LocationClient,
+    backup: &Backup,
+    key: &str,
+) -> Result<Option<T>, ObjectError> {
+    match location.read_object(key).await {
+        Err(ObjectError::Missing { .. }) if backup.is_recovered() => Ok(None),
+        result => result.map(Some),
+    }
+}
+
 async fn delete_garbage(
     location: &LocationClient,
+    catalog: &Catalog,
     prefix: &str,
     is_garbage: impl Fn(&str) -> bool,
     is_dry_run: bool,
     report: &mut PruneBackupsReport,
-) -> Result<(), ObjectError> {
+) -> Result<(), ApiError> {
     let mut cursor = None;
     loop {
-        let mut page = location.store.list_page(prefix, cursor.as_deref()).await?;
+        let mut page =
+            location.store.list_page(prefix, cursor.as_deref()).await.map_err(ObjectError::from)?;
         cursor = page.objects.last().map(|object| object.key.clone());
         page.objects.retain(|object| is_garbage(&object.key));
         report.deleted_object_count += page.objects.len() as u64;
         report.deleted_bytes += page.objects.iter().map(|object| object.size_bytes).sum::<u64>();
         if !is_dry_run {
+            // A rebuilt catalog can give new runs numbers that `catalog` shows as ended.
+            if !page.objects.is_empty()
+                && location.read_catalog().await?.last_run < catalog.last_run
+            {
+                let message = "the catalog was rebuilt during the prune; repeat the prune";
+                return Err(ApiError::new(ErrorCode::Unavailable, message));
+            }
             let keys = Vec::from_iter(page.objects.into_iter().map(|object| object.key));
-            location.store.delete(&keys).await?;
+            location.store.delete(&keys).await.map_err(ObjectError::from)?;
         }
         if !page.is_truncated {
             return Ok(());

@@ -15,6 +15,7 @@ use crate::dispatch::{
 };
 use crate::family::plan_levels;
 use crate::format::Index;
+use crate::keys::import_keys;
 use crate::list::{Selection, select_volumes};
 use crate::location::{Access, LocationClient};
 use crate::tasks::restore::{ReleaseTask, RestoreTask};
@@ -67,11 +68,14 @@ pub async fn restore_backup<F: Future<Output = Result<(), ApiError>>>(
         new_name: request.new_name.as_deref(),
         restored_ids: BTreeMap::new(),
     };
-    let pending = restorer.find_pending_volumes().await?;
+    let mut pending = restorer.find_pending_volumes().await?;
+    let purged_tenants =
+        import_keys(context, &selection, &mut pending, &mut restorer.report.problems).await?;
     crate::tenants::create_missing_tenants(
         context,
         &selection,
         &pending,
+        &purged_tenants,
         names.is_empty() && is_other_cluster,
     )
     .await?;
@@ -130,6 +134,10 @@ impl Restorer<'_> {
         new_name.map(str::to_owned).or_else(|| self.selection.entries[&id].name.clone())
     }
 
+    fn format_temporary_name(&self, id: VolumeId) -> String {
+        format!("restore-{:016x}-{id}", self.selection.backup.index_id)
+    }
+
     fn create_origin(&self, volume: VolumeId, client_marker: Option<u64>) -> RestoreOrigin {
         RestoreOrigin { backup: self.selection.backup.index_id, volume, client_marker }
     }
@@ -186,8 +194,7 @@ impl Restorer<'_> {
                 RestoreTask {
                     record: selection.entries[&id].record,
                     is_temporary: name.is_none(),
-                    name: name
-                        .unwrap_or(format!("restore-{:016x}-{id}", selection.backup.index_id)),
+                    name: name.unwrap_or_else(|| self.format_temporary_name(id)),
                     origin: self.create_origin(id, client_marker),
                     parent,
                 }
@@ -211,7 +218,25 @@ impl Restorer<'_> {
             }
         }
         self.dispatcher.stop_progress();
+        if self.report.existing_volume_count > 0 {
+            temporary_ids.extend(self.find_temporary_volumes().await?);
+        }
         self.release_fork_sources(temporary_ids).await
+    }
+
+    /// Returns the temporary volumes that an interrupted request for the same volumes has left.
+    async fn find_temporary_volumes(&mut self) -> Result<Vec<VolumeId>, ApiError> {
+        let selection = self.selection;
+        let volumes = plan_levels(&selection.selected, |id| selection.find_parent(id)).concat();
+        let parents =
+            BTreeSet::from_iter(volumes.into_iter().filter_map(|id| selection.find_parent(id)));
+        let tasks = parents.into_iter().map(|id| ScanTask::Name(self.format_temporary_name(id)));
+        let tasks = tasks.collect();
+        let found = self.dispatcher.run_tasks(tasks).await?.into_iter().flatten().flatten();
+        Ok(found
+            .filter(|it| it.is_temporary && it.restored_from.is_some())
+            .map(|it| it.id)
+            .collect())
     }
 
     /// A source that is not released here expires.

@@ -15,13 +15,15 @@ use crate::list::Selection;
 
 const MAX_CONCURRENT_TENANTS: usize = 64;
 
-/// Returns the quotas of the tenants of `entries` or, with `has_all_tenants`, of all tenants. A
-/// damaged record is left out, so that it prevents no backup.
-pub(crate) async fn read_quotas(
+type Quotas = BTreeMap<String, (Option<u64>, Option<u64>)>;
+
+/// Returns the quotas of the tenants of `entries` or, with `has_all_tenants`, of all tenants, and the
+/// names of the encrypted ones. A damaged record is left out, so that it prevents no backup.
+pub(crate) async fn read_tenants(
     context: &Context,
     entries: &BTreeMap<VolumeId, IndexEntry>,
     has_all_tenants: bool,
-) -> Result<BTreeMap<String, (Option<u64>, Option<u64>)>, ObjectError> {
+) -> Result<(Quotas, BTreeSet<String>), ObjectError> {
     let mut names = BTreeSet::new();
     for entry in entries.values() {
         names.extend(entry.tenant.clone());
@@ -37,24 +39,28 @@ pub(crate) async fn read_quotas(
     };
     let mut records = stream::iter(names).map(read_tenant).buffered(MAX_CONCURRENT_TENANTS);
     let mut quotas = BTreeMap::new();
+    let keys = entries.values().filter_map(IndexEntry::get_key_name);
+    let mut encrypted_tenants = BTreeSet::from_iter(keys.map(|key| key.tenant));
     while let Some((name, record)) = records.next().await {
         match record {
             Ok(Some(record)) if !record.is_deleted => {
+                encrypted_tenants.extend(record.key_id.map(|_| name.clone()));
                 quotas.insert(name, (record.max_volume_count, record.max_size_bytes));
             }
             Err(error) if !error.is_damage() => return Err(error),
             _ => {}
         }
     }
-    Ok(quotas)
+    Ok((quotas, encrypted_tenants))
 }
 
-/// Creates the tenants of the `pending` volumes or, with `has_all_tenants`, all of the backup's. An
-/// existing tenant keeps its quotas.
+/// Creates the tenants of the `pending` volumes or, with `has_all_tenants`, all of the backup's
+/// other than `purged_tenants`. An existing tenant keeps its quotas.
 pub(crate) async fn create_missing_tenants(
     context: &Context,
     selection: &Selection,
     pending: &BTreeSet<VolumeId>,
+    purged_tenants: &BTreeSet<String>,
     has_all_tenants: bool,
 ) -> Result<(), CatalogError> {
     let mut names = BTreeSet::new();
@@ -62,7 +68,9 @@ pub(crate) async fn create_missing_tenants(
         names.extend(selection.entries[id].tenant.clone());
     }
     if has_all_tenants {
-        names.extend(selection.index.tenants.keys().cloned());
+        names.extend(
+            selection.index.tenants.keys().filter(|it| !purged_tenants.contains(*it)).cloned(),
+        );
     }
     let create_if_missing = |name: String| async move {
         let Context { runtime, store, .. } = context;
@@ -73,7 +81,10 @@ pub(crate) async fn create_missing_tenants(
         let (max_volume_count, max_size_bytes) =
             selection.index.tenants.get(&name).copied().unwrap_or_default();
         let quota = QuotaChange { max_volume_count, max_size_bytes };
-        match create_tenant(runtime, store, RequestId(runtime.random_u64()), &name, quota).await {
+        let is_encrypted = selection.index.encrypted_tenants.contains(&name);
+        let keyring = is_encrypted.then(|| context.object_cache.get_keyring());
+        let request_id = RequestId(runtime.random_u64());
+        match create_tenant(runtime, store, request_id, &name, quota, keyring).await {
             Ok(_) | Err(CatalogError::AlreadyExists(_)) => Ok(()),
             Err(error) => Err(error),
         }

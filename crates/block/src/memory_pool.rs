@@ -6,11 +6,16 @@
 //!   accounts therefore converge to equal sizes.
 //! - The reserve, a quarter of the limit, admits only accounts below an equal share of it.
 //! - Half of the reserve also admits one larger request of each empty account.
+//! - Once stalled accounts hold that too, an empty account gets one request of up to
+//!   [`MAX_OVERDRAFT_BYTES`] outside the limit. It does not reduce the shares of the others.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use tokio::sync::{Mutex, MutexGuard, Notify};
+
+/// Exceeds the largest request that Linux sends by default.
+const MAX_OVERDRAFT_BYTES: u64 = 2 << 20;
 
 #[derive(Debug)]
 pub struct MemoryPool {
@@ -81,19 +86,27 @@ impl MemoryAccount {
                 || (account_bytes == 0 && free_bytes >= pool.limit_bytes / 8);
             is_admitted.then_some(used_bytes + size_bytes)
         };
-        pool.used_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, admit).ok()?;
-        Some(self.create_charge(size_bytes, allowance_bytes))
+        if pool.used_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, admit).is_ok() {
+            return Some(self.create_charge(size_bytes, size_bytes, allowance_bytes));
+        }
+        (account_bytes == 0 && request_bytes <= MAX_OVERDRAFT_BYTES)
+            .then(|| self.create_charge(size_bytes, 0, allowance_bytes))
     }
 
     /// For memory that is in use already, such as the writes of an earlier process.
     pub fn force_charge(self: &Arc<Self>, size_bytes: u64) -> MemoryCharge {
         self.pool.used_bytes.fetch_add(size_bytes, Ordering::Relaxed);
-        self.create_charge(size_bytes, 0)
+        self.create_charge(size_bytes, size_bytes, 0)
     }
 
-    fn create_charge(self: &Arc<Self>, size_bytes: u64, allowance_bytes: u64) -> MemoryCharge {
+    fn create_charge(
+        self: &Arc<Self>,
+        size_bytes: u64,
+        pool_bytes: u64,
+        allowance_bytes: u64,
+    ) -> MemoryCharge {
         self.used_bytes.fetch_add(size_bytes, Ordering::Relaxed);
-        MemoryCharge { account: self.clone(), size_bytes, allowance_bytes }
+        MemoryCharge { account: self.clone(), size_bytes, pool_bytes, allowance_bytes }
     }
 
     /// Returns after a release of this account. A waiter must also retry periodically: a release of
@@ -113,6 +126,8 @@ impl Drop for MemoryAccount {
 pub struct MemoryCharge {
     account: Arc<MemoryAccount>,
     size_bytes: u64,
+    /// The part of `size_bytes` that counts against the limit.
+    pool_bytes: u64,
     /// The size up to which the account could grow when this charge was admitted.
     pub allowance_bytes: u64,
 }
@@ -120,7 +135,7 @@ pub struct MemoryCharge {
 impl Drop for MemoryCharge {
     fn drop(&mut self) {
         self.account.used_bytes.fetch_sub(self.size_bytes, Ordering::Relaxed);
-        self.account.pool.used_bytes.fetch_sub(self.size_bytes, Ordering::Relaxed);
+        self.account.pool.used_bytes.fetch_sub(self.pool_bytes, Ordering::Relaxed);
         self.account.released.notify_one();
     }
 }
@@ -165,6 +180,21 @@ mod tests {
         }
         let counts = charges.iter().map(Vec::len);
         assert!(counts.clone().max().unwrap() * 10 < counts.min().unwrap() * 11);
+    }
+
+    #[test]
+    fn empty_account_admits_a_large_request_beside_any_number_of_stalled_accounts() {
+        let pool = MemoryPool::new(LIMIT_BYTES);
+        let accounts = create_accounts(&pool, 2000);
+        let mut charges = Vec::new();
+        for account in &accounts {
+            charges.push(account.try_charge(1280 << 10).expect("an empty account must not wait"));
+            charges.extend(std::iter::from_fn(|| account.try_charge(1280 << 10)));
+        }
+        assert!(pool.get_used_bytes() <= LIMIT_BYTES);
+        assert!(pool.create_account().try_charge(MAX_OVERDRAFT_BYTES + 1).is_none());
+        drop(charges);
+        assert_eq!(pool.get_used_bytes(), 0);
     }
 
     #[test]

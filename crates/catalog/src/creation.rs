@@ -57,11 +57,14 @@ pub struct CreationConfig {
     /// How long an unfinished creation is awaited before it is abandoned. Safety does not depend
     /// on it: a creator that is slower starts again.
     pub timeout: Duration,
+    /// If false, new volumes lack `has_child_entries`, like those from before format version 4. Only
+    /// the simulator disables it, to exercise the search of all manifests that precedes their drops.
+    pub are_child_entries_trusted: bool,
 }
 
 impl Default for CreationConfig {
     fn default() -> Self {
-        Self { timeout: Duration::from_secs(5) }
+        Self { timeout: Duration::from_secs(5), are_child_entries_trusted: true }
     }
 }
 
@@ -171,7 +174,13 @@ impl Creator {
         let volume @ NewVolume { name, .. } = volume.into();
         if let Some(snapshot_name) = snapshot_name
             && let Some(source) = self.source_cache.find_source(source_name, snapshot_name)
+            && volume.may_share_key(source.key_id, source.tenant.as_deref())
         {
+            if let Some(owner) = volume.first_owner
+                && self.source_cache.claim_prefetch(source_name, snapshot_name, self.runtime.now())
+            {
+                owner.start_prefetch(source.volume, &source.snapshot.root);
+            }
             match Box::pin(self.fork_cached_source(request_id, &source, volume)).await? {
                 Some(manifest) => return Ok(manifest),
                 None => self.source_cache.remove_source(source_name, snapshot_name),
@@ -197,6 +206,12 @@ impl Creator {
             source_id = Some(source.id);
             let named = snapshot_name.map(|name| find_snapshot(&source, name)).transpose()?;
             check_refused_ids(&free_name.refused_request_ids, name, request_id)?;
+            if !volume.may_share_key(source.key_id, source.tenant.as_deref()) {
+                return Err(CatalogError::FailedPrecondition(format!(
+                    "volume {source_name} is encrypted with its tenant's key, so it cannot be forked \
+                     into another tenant; export it and import it instead"
+                )));
+            }
             let precondition = match named {
                 Some(_) => Precondition::None,
                 None => guard.check_manifest(&source).await?,
@@ -210,13 +225,13 @@ impl Creator {
             if let Some((owner, snapshot)) = volume.first_owner.zip(named) {
                 owner.start_prefetch(source.id, &snapshot.root);
             }
-            let tenant = source.tenant.clone();
+            let (tenant, key_id) = (source.tenant.clone(), source.key_id);
             let origin =
                 (source.id, named.map(|it| it.root_id).unwrap_or_default(), tenant.as_deref());
             let (snapshot, draft) = tokio::join!(biased; get_snapshot, self.create_draft(volume, &free_name, Some(origin)));
             let Some(draft) = draft? else { continue };
             let source =
-                snapshot.map(|snapshot| ForkSource { volume: source.id, tenant, snapshot });
+                snapshot.map(|snapshot| ForkSource { volume: source.id, tenant, key_id, snapshot });
             let content = match &source {
                 Ok(source) => {
                     let parent = async {
@@ -256,10 +271,9 @@ impl Creator {
         self.runtime.mark_coverage("catalog_fork_source_cached");
         // A client waits for its first read, so the draft overlaps the lookup of a probably unused name.
         let unused_name = FreeName::default();
-        let early_draft = OptionFuture::from(volume.first_owner.map(|owner| {
-            owner.start_prefetch(source.volume, &source.snapshot.root);
-            self.create_draft(volume, &unused_name, origin)
-        }));
+        let early_draft = OptionFuture::from(
+            volume.first_owner.map(|_| self.create_draft(volume, &unused_name, origin)),
+        );
         let (name_state, early_draft) =
             tokio::join!(biased; self.check_name(request_id, name), early_draft);
         let early_draft = early_draft.transpose()?.flatten();
@@ -367,7 +381,8 @@ impl Creator {
             request_ids: free_name.request_ids.clone(),
             refused_request_ids: free_name.refused_request_ids.clone(),
             predecessor: free_name.predecessor,
-            has_child_entries: self.store.is_feature_active(Feature::ChildEntries),
+            has_child_entries: self.config.are_child_entries_trusted
+                && self.store.is_feature_active(Feature::ChildEntries),
             ..Manifest::new(id, name, VolumeState::Creating)
         }
     }
@@ -466,6 +481,7 @@ impl Creator {
             root: snapshot.root.clone(),
             origin: Some(origin),
             settings: parent.settings,
+            key_id: parent.key_id,
             ..draft.clone()
         }))
     }
@@ -485,7 +501,9 @@ impl Creator {
         let next = match content {
             Some(mut ready) => {
                 volume.apply(&mut ready);
-                Box::pin(self.admit_volume(draft, &ready)).await?;
+                let tenant_key_id = Box::pin(self.admit_volume(draft, &ready)).await?;
+                // A fork or a restored volume keeps the key of its blocks.
+                ready.key_id = ready.key_id.or(tenant_key_id);
                 ready.finish_creation(request_id.0);
                 record_request(&mut ready, request_id);
                 if let Some(owner) = volume.first_owner

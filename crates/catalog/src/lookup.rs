@@ -4,9 +4,7 @@ use futures::future::{join, try_join};
 use snapdisk_format::catalog::NameRecord;
 use snapdisk_format::manifest::{Manifest, Snapshot, VolumeState};
 use snapdisk_model::{CatalogError, RequestId, validate_name};
-use snapdisk_records::{
-    ObjectError, RequestArchive, Versioned, read_manifest, read_snapshot_source,
-};
+use snapdisk_records::{ObjectError, Versioned, read_manifest, read_snapshot_source};
 use snapdisk_store::Store;
 
 use crate::access_scope::check_access;
@@ -15,7 +13,8 @@ use crate::errors::{
 };
 use crate::name_repair::{IndexListing, read_or_rebuild_name_record};
 use crate::request_ids::{
-    check_archive, check_not_archived, is_request_applied, is_request_inherited,
+    check_archive, check_not_archived, is_outcome_archived, is_request_applied,
+    is_request_inherited,
 };
 
 /// A name record and the manifest that it leads to, in any state.
@@ -49,15 +48,15 @@ pub(crate) async fn read_request_record(
     request_id: RequestId,
 ) -> Result<Option<Versioned<NameRecord>>, CatalogError> {
     validate_name("volume", name)?;
-    let (mut record, archived) = Box::pin(try_join(
+    let (mut record, was_archived) = Box::pin(try_join(
         read_or_rebuild_name_record(store, name, listing),
-        RequestArchive { store, scope: name }.find_request(request_id.0),
+        is_outcome_archived(store, name, request_id),
     ))
     .await?;
-    if record.is_none() && archived.is_some() && listing == IndexListing::Deferred {
+    if record.is_none() && was_archived && listing == IndexListing::Deferred {
         record = Box::pin(read_name_record(store, name, IndexListing::AfterMiss)).await?;
     }
-    if record.is_none() && archived.is_some() {
+    if record.is_none() && was_archived {
         Box::pin(check_archive(store, name, request_id)).await?;
     }
     Ok(record)
@@ -69,11 +68,12 @@ pub(crate) async fn read_request_manifest(
     store: &Store,
     name: &str,
     record: &NameRecord,
-    RequestId(id): RequestId,
+    request_id: RequestId,
 ) -> Result<(Result<Versioned<Manifest>, ObjectError>, bool), CatalogError> {
-    let lookup = RequestArchive { store, scope: name }.find_request(id);
-    let (manifest, archived) = Box::pin(join(read_manifest(store, record.volume), lookup)).await;
-    Ok((manifest, archived?.is_some()))
+    let lookup = is_outcome_archived(store, name, request_id);
+    let (manifest, was_archived) =
+        Box::pin(join(read_manifest(store, record.volume), lookup)).await;
+    Ok((manifest, was_archived?))
 }
 
 async fn read_name_record(

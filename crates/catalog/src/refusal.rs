@@ -16,7 +16,9 @@ use crate::creation::FreeName;
 use crate::errors::{convert_store_error, create_unknown_result_error};
 use crate::lookup::{Binding, read_binding};
 use crate::name_repair::{IndexListing, rebuild_hidden_name_record};
-use crate::request_ids::{check_not_archived, is_request_applied, push_request_id};
+use crate::request_ids::{
+    KEYLESS_REQUEST, check_not_archived, is_request_applied, push_request_id,
+};
 use crate::{Creator, Edit, Router, abandon_creation};
 
 struct KeylessRequest<'a>(&'a Creator, RequestId);
@@ -73,7 +75,8 @@ impl Creator {
         name: &str,
         attempt: impl Fn() -> F,
     ) -> Result<T, E> {
-        let refusal = match attempt().await {
+        let keyless_id = self.is_request_keyless(request_id).then_some(request_id);
+        let refusal = match KEYLESS_REQUEST.scope(keyless_id, attempt()).await {
             Err(error) if error.depends_on_state() => error,
             result => return result,
         };

@@ -4,10 +4,28 @@ use snapdisk_format::catalog::{NameRecord, get_name_key};
 use snapdisk_format::manifest::{Manifest, Snapshot};
 use snapdisk_format::root::Root;
 use snapdisk_model::{CatalogError, RequestId};
-use snapdisk_records::{RequestArchive, may_be_archived, read_manifest, read_required_record};
+use snapdisk_records::{
+    ObjectError, RequestArchive, may_be_archived, read_manifest, read_required_record,
+};
 use snapdisk_store::Store;
 
 use crate::damage::DISCARDED_EPOCH;
+
+tokio::task_local! {
+    /// The request of the current task, if it has no idempotency key.
+    pub(crate) static KEYLESS_REQUEST: Option<RequestId>;
+}
+
+/// Reports whether the outcome of `request_id` was archived before its reply, which that of a request
+/// without an idempotency key never is.
+pub(crate) async fn is_outcome_archived(
+    store: &Store,
+    name: &str,
+    request_id: RequestId,
+) -> Result<bool, ObjectError> {
+    Ok(!KEYLESS_REQUEST.try_with(|id| *id == Some(request_id)).unwrap_or(false)
+        && RequestArchive { store, scope: name }.find_request(request_id.0).await?.is_some())
+}
 
 /// Fails if `request_id` has had an outcome that `manifest` no longer records. `was_archived` is from
 /// an earlier read, which finds the requests of a lost manifest or name record.

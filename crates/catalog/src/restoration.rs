@@ -74,7 +74,12 @@ impl Creator {
         };
         let mut draft = RestoreDraft { manifest, source_root };
         let restored_from = Some(restored_from);
-        let next = Manifest { origin, restored_from, ..draft.manifest.value.clone() };
+        let next = Manifest {
+            origin,
+            restored_from,
+            key_id: content.key_id,
+            ..draft.manifest.value.clone()
+        };
         if !self.replace_draft(&mut draft, next).await? {
             return Ok(None);
         }

@@ -3,6 +3,7 @@
 use std::num::NonZeroU64;
 
 use serde::{Deserialize, Serialize};
+use snapdisk_format::KeyId;
 use snapdisk_format::manifest::{Durability, Label, Manifest, SectorSizeRecord};
 use snapdisk_model::{CatalogError, Labels};
 
@@ -67,6 +68,15 @@ impl NewVolume<'_> {
         for (key, value) in self.labels {
             draft.labels.insert(key.clone(), Label { value: value.clone(), tag: 0 });
         }
+    }
+
+    /// A purge destroys a tenant's keys, so no volume of another tenant may depend on one.
+    pub(crate) fn may_share_key(
+        self,
+        source_key: Option<KeyId>,
+        source_tenant: Option<&str>,
+    ) -> bool {
+        source_key.is_none() || self.tenant.or(source_tenant) == source_tenant
     }
 
     pub(crate) fn apply(self, manifest: &mut Manifest) {

@@ -4,10 +4,12 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join;
 use snapdisk_api::{ApiError, validate_name};
 use snapdisk_blockmap::object_cache::ObjectCache;
 use snapdisk_catalog::schedule::validate_schedule;
 use snapdisk_format::{LogId, VolumeId};
+use snapdisk_log::fence::store_owner_process;
 use snapdisk_records::ObjectError;
 use snapdisk_replica::{ReplicaClient, ReplicaEnvironment};
 use snapdisk_runtime::{Runtime, Task};
@@ -43,6 +45,7 @@ use crate::settings::format_conversion::convert_old_format;
 use crate::settings::record::ClusterRecordCache;
 use crate::settings::upgrade::FormatUpgrader;
 use crate::settings::{SettingsManager, open_cluster_record};
+use crate::unknown_owner::UnknownOwnerFence;
 
 /// The volumes of an older incarnation are treated like those of another server.
 const MAX_EARLIER_LOG_COUNT: usize = 64;
@@ -82,6 +85,16 @@ impl Deref for Cluster {
 }
 
 impl ClusterParts {
+    pub fn create_unknown_owner_fence(&self) -> UnknownOwnerFence {
+        UnknownOwnerFence {
+            node: self.node.clone(),
+            membership: self.membership.clone(),
+            peers: self.peers.clone(),
+            failure_detector: self.failure_detector.clone(),
+            fencer: self.fencer.clone(),
+        }
+    }
+
     fn new(
         node: Arc<Node>,
         record: &Arc<ClusterRecordCache>,
@@ -310,6 +323,7 @@ impl Cluster {
                     next.set_earlier_logs(earlier_logs);
                     self.node.replace_engine(next);
                     self.settings.apply_settings();
+                    runtime.spawn_detached(revoke_destroyed_keys(self.node.clone()));
                 }
                 Err(error) => {
                     tracing::error!(%error, "cannot rejoin the cluster");
@@ -355,7 +369,20 @@ async fn start_incarnation(
         slot.shard_index,
     )
     .await?;
-    add_member(store, engine.get_incarnation()).await.inspect_err(|_| engine.fence())?;
+    let incarnation = engine.get_incarnation();
+    let store_process = store_owner_process(runtime, store, incarnation.log);
+    try_join(add_member(store, incarnation), store_process)
+        .await
+        .inspect_err(|_| engine.fence())?;
     slot.delete_reservation(runtime, store);
     Ok(engine)
+}
+
+/// A purge skips a server whose log is closed, but that server's readers of snapshots outlive the log.
+/// Call it once the server is a member again, so that it misses no later purge.
+async fn revoke_destroyed_keys(node: Arc<Node>) {
+    while let Err(error) = node.object_cache.get_keyring().revoke_destroyed_keys().await {
+        tracing::warn!(%error, "cannot check whether the encryption keys in memory are destroyed");
+        node.runtime.sleep(node.config.member_refresh_interval).await;
+    }
 }

@@ -36,6 +36,8 @@ pub enum Feature {
     Tenants,
     /// The calls of an incoming gateway, and a change of the attachment without a checkpoint.
     Handover,
+    /// Encrypted blocks, [`crate::encryption::KeyRecord`] and [`crate::manifest::Manifest::key_id`].
+    Encryption,
 }
 
 /// A request needs a [`Feature`] whose format version the cluster has not activated.
@@ -84,6 +86,7 @@ impl Feature {
             Self::AttachedForks => 4,
             Self::Tenants => 4,
             Self::Handover => 4,
+            Self::Encryption => 4,
         }
     }
 }

@@ -53,6 +53,14 @@ define_number!(
     LogId, "{:016x}", HEXADECIMAL
 );
 define_number!(
+    /// Identifies one of a tenant's encryption keys. Random.
+    KeyId, "{:016x}", HEXADECIMAL
+);
+define_number!(
+    /// A prefix of a hash of a master key, which does not reveal the key.
+    MasterKeyFingerprint, "{:016x}", HEXADECIMAL
+);
+define_number!(
     /// Zero in a new bucket. Each restored or cloned copy gets a random one, on which all tokens depend.
     Generation, "{:016x}", HEXADECIMAL
 );

@@ -3,6 +3,7 @@
 pub mod block;
 pub mod catalog;
 pub mod cluster;
+pub mod encryption;
 pub mod envelope;
 pub mod export;
 mod feature;
@@ -19,9 +20,9 @@ pub mod working_set;
 
 pub use feature::{Feature, InactiveFeatureError};
 pub use ids::{
-    AttachmentId, BLOCK_SIZE, BlockIndex, EntryNumber, Epoch, ExportToken, Generation, Location,
-    LogId, ObjectId, RecordNumber, ReplicaId, SegmentId, SegmentPosition, SnapshotId, VolumeId,
-    WriteSequence,
+    AttachmentId, BLOCK_SIZE, BlockIndex, EntryNumber, Epoch, ExportToken, Generation, KeyId,
+    Location, LogId, MasterKeyFingerprint, ObjectId, RecordNumber, ReplicaId, SegmentId,
+    SegmentPosition, SnapshotId, VolumeId, WriteSequence,
 };
 pub use log::replication;
 

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use self::peer_set::{FenceStatus, PeerSet};
 use self::replication::{ReplicaMember, ReplicaSet, Replication, Tail};
-use crate::block::{MAX_STORED_BLOCK_LENGTH, ObjectBuilder, VerifiedBlock};
+use crate::block::{MAX_ENCRYPTED_BLOCK_LENGTH, ObjectBuilder, VerifiedBlock};
 use crate::envelope::{self, Record};
 use crate::manifest::{GatewayPosition, WriteHash};
 use crate::{
@@ -204,7 +204,7 @@ impl BatchLayout {
             if extent
                 .block_lengths
                 .iter()
-                .any(|&length| usize::from(length) > MAX_STORED_BLOCK_LENGTH)
+                .any(|&length| usize::from(length) > MAX_ENCRYPTED_BLOCK_LENGTH)
             {
                 return false;
             }

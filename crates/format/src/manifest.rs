@@ -3,9 +3,11 @@
 mod accounting;
 mod attachment;
 mod backup;
+mod copies;
 mod generation;
 mod handover;
 mod invariants;
+mod key;
 mod maintenance;
 mod owner;
 mod request_result;
@@ -49,6 +51,9 @@ pub struct Manifest {
     /// Never changes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tenant: Option<String>,
+    /// The tenant's key that encrypts the volume's blocks. It never changes after the creation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key_id: Option<crate::KeyId>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub labels: BTreeMap<String, Label>,
     /// As of the last commit by an owner.
@@ -181,6 +186,7 @@ impl Manifest {
             id,
             name: name.to_owned(),
             tenant: None,
+            key_id: None,
             labels: BTreeMap::new(),
             io_totals: IoTotals::default(),
             version: 0,

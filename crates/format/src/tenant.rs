@@ -24,6 +24,15 @@ pub struct TenantRecord {
     /// Random, so that the bodies of two writers never have the same ETag.
     pub commit_id: u64,
     pub is_deleted: bool,
+    /// The key of new volumes. `None` if the tenant is not encrypted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key_id: Option<crate::KeyId>,
+    /// A volume of the tenant has, or had, unencrypted blocks of its own although `key_id` is set.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_plaintext: bool,
+    /// The first request of an unfinished purge.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub purge_id: Option<u64>,
     pub created_at_unix_seconds: u64,
     pub max_volume_count: Option<u64>,
     pub max_size_bytes: Option<u64>,

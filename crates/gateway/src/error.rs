@@ -20,6 +20,12 @@ pub enum GatewayError {
     /// The volume has every write that has completed.
     #[error("the attachment was handed over to an incoming gateway")]
     HandedOver,
+    /// Only a resume fails with it. The volume has every write that has completed.
+    #[error("the previous process had begun a detach, which is now complete")]
+    Detached,
+    /// Only with [`crate::GatewayConfig::attachment`]. A start with another identifier can succeed.
+    #[error("the volume's attachment or export token changed during the attach")]
+    TokenChanged,
     #[error("the attached snapshot {0} has been deleted, and another one has its name")]
     SnapshotNameReused(String),
     #[error("the volume has writes only up to number {applied}, but {durable} were durable")]
@@ -47,6 +53,7 @@ impl GatewayError {
             self,
             Self::AttachmentEnded
                 | Self::HandedOver
+                | Self::Detached
                 | Self::SnapshotNameReused(_)
                 | Self::WritesLost { .. }
                 | Self::InvalidProgress { .. }
@@ -60,6 +67,7 @@ impl From<Refusal> for GatewayError {
     fn from(refusal: Refusal) -> Self {
         match refusal {
             Refusal::AttachmentEnded => Self::AttachmentEnded,
+            Refusal::TokenChanged => Self::TokenChanged,
             refusal => Self::Rejected(refusal.to_string()),
         }
     }

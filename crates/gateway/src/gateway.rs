@@ -46,7 +46,7 @@ pub enum StartMode {
 impl<C: Completion + Send + 'static> Gateway<C> {
     /// Attaches the volume or snapshot, and returns once its server is ready for requests.
     /// If the previous process has begun to detach, a resume completes
-    /// that, and fails with [`GatewayError::AttachmentEnded`].
+    /// that, and fails with [`GatewayError::Detached`].
     pub async fn start(
         runtime: Runtime,
         network: Arc<dyn Network>,
@@ -97,6 +97,7 @@ impl<C: Completion + Send + 'static> Gateway<C> {
                     attachment,
                     gateway_token: attached.gateway_token,
                     is_single_writer: attached.is_single_writer,
+                    sector_size: attached.sector_size.unwrap_or_default(),
                 }),
             };
             Ok::<_, GatewayError>((state, attached.owner))
@@ -142,7 +143,7 @@ impl<C: Completion + Send + 'static> Gateway<C> {
                 {
                     history.record_resumed_detach(volume, attachment);
                 }
-                return Err(GatewayError::AttachmentEnded);
+                return Err(GatewayError::Detached);
             }
             // Otherwise a read could return a write that the next failover replaces by an empty one.
             context.device.wait_until_resumable().await;
@@ -200,7 +201,19 @@ impl<C: Completion + Send + 'static> Gateway<C> {
         let Export::Volume { volume, attachment } = self.context.get_current_export() else {
             return Ok(());
         };
-        self.call_cluster(&Call::RecordSectorSize { volume, attachment, record }).await
+        if let Some(source) = self.context.get_handover_source()
+            && !source.accepts_sector_size(record)
+        {
+            return Err(GatewayError::Rejected(format!(
+                "--incoming cannot change the sector size of {}, since its source may use that size",
+                self.context.config.target
+            )));
+        }
+        self.call_cluster::<()>(&Call::RecordSectorSize { volume, attachment, record }).await?;
+        if let Some(source) = &mut *self.context.handover_source.lock() {
+            source.sector_size = record;
+        }
+        Ok(())
     }
 
     async fn call_cluster<T: DeserializeOwned>(&self, call: &Call) -> Result<T, GatewayError> {
@@ -288,10 +301,12 @@ async fn create_attachment(
     cluster: &Cluster,
     config: &GatewayConfig,
 ) -> Result<(Export, Attached), GatewayError> {
-    let mut attachment = config.attachment;
     loop {
-        match try_create_attachment(runtime, cluster, config, attachment.take()).await {
-            Err(Refusal::TokenChanged) => runtime.mark_coverage("gateway_attach_token_changed"),
+        match try_create_attachment(runtime, cluster, config).await {
+            // A caller that supplies the identifier must save the next one before its use.
+            Err(Refusal::TokenChanged) if config.attachment.is_none() => {
+                runtime.mark_coverage("gateway_attach_token_changed");
+            }
             result => return Ok(result?),
         }
     }
@@ -319,9 +334,8 @@ async fn try_create_attachment(
     runtime: &Runtime,
     cluster: &Cluster,
     config: &GatewayConfig,
-    attachment: Option<AttachmentId>,
 ) -> Result<(Export, Attached), Refusal> {
-    let attachment = attachment.unwrap_or_else(|| AttachmentId(runtime.random_u64()));
+    let attachment = config.attachment.unwrap_or_else(|| AttachmentId(runtime.random_u64()));
     let Forked {
         resolved: Resolved { volume, token, snapshot, servers, supports_handover, .. },
         attached,

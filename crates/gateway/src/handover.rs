@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use snapdisk_block::Completion;
-use snapdisk_format::manifest::{HandoverSource, Incarnation};
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_protocol::gateway::{Call, Export, HandoverRequest, Resolved};
 
 use crate::context::Context;
@@ -19,11 +19,14 @@ const END_LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 /// Returns the volume's owner once this gateway has the attachment. It sets no timeout.
 pub(crate) async fn take_over_attachment(
     context: &Context<impl Completion>,
-    source: HandoverSource,
     owner: &Incarnation,
 ) -> Result<Incarnation, GatewayError> {
     let Context { cluster, config, .. } = context;
-    let Export::Volume { volume, attachment } = context.export else { return Ok(owner.clone()) };
+    let (Export::Volume { volume, attachment }, Some(source)) =
+        (context.export, context.get_handover_source())
+    else {
+        return Ok(owner.clone());
+    };
     let (holder, endpoint) = (config.holder.clone(), config.endpoint);
     let call = Call::TakeOver(HandoverRequest { volume, source, attachment, holder, endpoint });
     let servers = cluster.list_servers_from(Some(&owner.address));
@@ -53,7 +56,7 @@ pub(crate) async fn classify_attachment_end(
             if let Some(end) = clean_ends.last_detach.filter(|end| end.attachment == attachment) {
                 device.confirm_recorded_detach(end);
             }
-            if let Some(end) = clean_ends.last_handover.filter(|end| end.attachment == attachment)
+            if let Some(end) = clean_ends.find_handover(attachment)
                 && device.complete_handover(end)
             {
                 error = GatewayError::HandedOver;

@@ -50,7 +50,7 @@ async fn serve_attachment(
     context: &Context<impl Completion + Send + 'static>,
     mut owner: Incarnation,
 ) -> Result<(), GatewayError> {
-    if let Some(source) = context.get_handover_source() {
+    if context.get_handover_source().is_some() {
         tokio::select! {
             biased;
             () = context.device.wait_for_first_write() => {}
@@ -61,7 +61,7 @@ async fn serve_attachment(
                 error => return Err(error),
             },
         }
-        match take_over_attachment(context, source, &owner).await {
+        match take_over_attachment(context, &owner).await {
             Ok(current_owner) => owner = current_owner,
             Err(GatewayError::AttachmentEnded) => return classify_attachment_end(context).await,
             Err(error) => return Err(error),

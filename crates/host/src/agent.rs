@@ -23,7 +23,8 @@ use tokio::time::timeout;
 
 use self::error_codes::convert_error;
 use self::executors::Executors;
-use self::registry::{Registration, Registry};
+pub use self::registry::Registration;
+use self::registry::Registry;
 pub use self::request::AttachmentRequest;
 pub(crate) use self::slot::DeviceSupport;
 pub use self::slot::{AttachmentInfo, AttachmentState};
@@ -86,7 +87,7 @@ impl Agent {
             let inheritance = inheritances.remove(&name);
             let phase = match registration.report {
                 Some(_) => Phase::Resuming { has_inheritance: inheritance.is_some() },
-                None => Phase::Attaching,
+                None => Phase::Attaching { is_restarted: true },
             };
             let options = match suspended_names.contains(&name) {
                 true => Err(convert_error(&HostError::RepeatedPanic)),
@@ -251,9 +252,10 @@ impl Agent {
             return Err(ApiError::new(ErrorCode::InUse, message));
         }
         let (name, request) = (name.to_owned(), request.clone());
-        let registration = Registration { name, request, report, is_detaching: false };
+        let registration =
+            Registration { name, request, report, is_detaching: false, has_ended_cleanly: false };
         self.registry.save_registration(&registration).map_err(|error| convert_error(&error))?;
-        let slot = self.create_slot(registration.clone(), Phase::Attaching);
+        let slot = self.create_slot(registration.clone(), Phase::Attaching { is_restarted: false });
         slots.insert(registration.name, slot.clone());
         drop(slots);
         let result = self.start_thread(&slot, options, None);
@@ -271,15 +273,14 @@ impl Agent {
         let run = move || {
             let _span = slot.span.enter();
             let result = match executor.block_on(run_attachment(&options, &*slot, inheritance)) {
-                // The previous process has sent the detach.
-                Err(HostError::EndedBeforeResume)
-                    if slot.status.lock().registration.is_detaching =>
+                Err(HostError::EndedBeforeResume | HostError::EndedDuringReload)
+                    if slot.status.lock().registration.has_ended_cleanly =>
                 {
-                    Ok(())
+                    executor.block_on(agent.free_endpoint(&slot))
                 }
-                result => result.map_err(|error| convert_error(&error)),
+                result => result,
             };
-            agent.end_attachment(&slot, result);
+            agent.end_attachment(&slot, result.map_err(|error| convert_error(&error)));
         };
         let result = std::thread::Builder::new().name("attachment".to_owned()).spawn(run);
         result.map(drop).map_err(|error| {
@@ -308,10 +309,8 @@ impl Agent {
     async fn discard_attachment(self: &Arc<Self>, slot: Arc<Slot>) -> Result<(), ApiError> {
         let (agent, runtime) = (self.clone(), tokio::runtime::Handle::current());
         let discard = move || {
-            let Registration { name, request, report, .. } =
-                slot.status.lock().registration.clone();
-            let location = request.socket.or(report.and_then(|it| it.device).map(Into::into));
-            runtime.block_on(agent.config.inventory.free_attachment(&name, location.as_deref()))?;
+            runtime.block_on(agent.free_endpoint(&slot))?;
+            let name = slot.status.lock().registration.name.clone();
             let mut slots = agent.slots.lock();
             if slots.get(&name).is_some_and(|it| Arc::ptr_eq(it, &slot)) {
                 agent.registry.remove_registration(&name);
@@ -321,6 +320,13 @@ impl Agent {
         };
         let result = tokio::task::spawn_blocking(discard).await;
         result.expect("a panic ends the program").map_err(|error| convert_error(&error))
+    }
+
+    /// Removes what a process has left of the attachment `slot`, which must not be running.
+    async fn free_endpoint(&self, slot: &Slot) -> Result<()> {
+        let Registration { name, request, report, .. } = slot.status.lock().registration.clone();
+        let location = request.socket.or(report.and_then(|it| it.device).map(Into::into));
+        self.config.inventory.free_attachment(&name, location.as_deref()).await
     }
 
     fn create_timeout_error(&self, name: &str) -> ApiError {

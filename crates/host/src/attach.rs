@@ -46,8 +46,12 @@ pub async fn run_attachment(
     let open = SavedState::open(options, inheritance);
     let saved =
         if is_reloaded { open.await? } else { supervisor.run_until_stop_request(open).await? };
+    supervisor.report_control_socket();
     let mut attachment = Attachment { options, supervisor, saved, is_reloaded };
     let result = attachment.run_frontend().await;
+    if result.is_ok() {
+        supervisor.report_clean_end();
+    }
     result.and(attachment.saved.remove_if_unused())
 }
 
@@ -239,7 +243,7 @@ impl Attachment<'_> {
             );
         }
         result?;
-        self.options.records.record_detach(gateway);
+        self.options.records.record_detach(gateway.get_export());
         self.update_history(gateway);
         Ok(())
     }

@@ -153,7 +153,10 @@ impl HostError {
     pub(crate) fn classify_start_error(self) -> Self {
         let is_outage = match self.get_root_cause() {
             Self::Api(error) => error.is_retryable(),
-            cause => matches!(cause, Self::Gateway(GatewayError::AttachTimeout { .. })),
+            cause => matches!(
+                cause,
+                Self::Gateway(GatewayError::AttachTimeout { .. } | GatewayError::TokenChanged)
+            ),
         };
         if is_outage { Self::ClusterUnavailable(self.into()) } else { self }
     }

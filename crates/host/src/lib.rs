@@ -29,6 +29,6 @@ pub use cluster_access::ClusterAccess;
 pub use error::HostError;
 pub use identity::{HostIdentity, get_host_name};
 pub use record::RecordDirectory;
-pub use state::{STATE_VERSION, StateRoot};
+pub use state::{STATE_VERSION, StateRecord, StateRoot};
 pub use supervisor::{Inheritance, ReadyReport, Supervisor};
 pub use target::VolumeOrSnapshot;

@@ -21,10 +21,16 @@ pub trait Supervisor: Sync {
     /// Adds a stop request.
     fn request_stop(&self) -> Result<()>;
 
+    /// Called once the attachment has locked its state directory and bound its control socket.
+    fn report_control_socket(&self) {}
+
     /// Fails if the attachment may only be resumed. Called if no saved state can be.
     fn check_new_attachment(&self) -> Result<()> {
         Ok(())
     }
+
+    /// Called once the attachment has ended with all of its writes saved, before its state is removed.
+    fn report_clean_end(&self) {}
 
     /// Called once clients may use the attachment, but not again after a reload.
     fn report_ready(&self, report: ReadyReport);

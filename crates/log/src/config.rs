@@ -7,6 +7,7 @@ pub struct LogConfig {
     pub lease_duration: Duration,
     /// The average time between the entries of a busy log.
     pub entry_interval: Duration,
+    /// Fewer are in flight if they have more bytes than this many entries of `entry_bytes`.
     pub max_entries_in_flight: usize,
     /// An entry takes the batches of no further source once its payloads have reached this size.
     pub entry_bytes: u64,

@@ -88,12 +88,20 @@ pub(crate) async fn write_entries(
     };
     // An entry counts as stored only after all earlier ones, since a seal can end the log at a gap.
     let mut uploads = FuturesOrdered::new();
+    // One write of 32 MiB makes an entry several times as large as `entry_bytes`, and the write
+    // buffer does not account for the entries of evicted records.
+    let max_upload_bytes = log.config.max_entries_in_flight * log.config.entry_bytes as usize;
+    let mut upload_bytes = 0;
     loop {
-        let has_capacity = uploads.len() < log.config.max_entries_in_flight;
+        let has_capacity =
+            uploads.len() < log.config.max_entries_in_flight && upload_bytes < max_upload_bytes;
         tokio::select! {
             biased;
             Some(result) = uploads.next() => match result {
-                Ok(entry) => writer.complete_entry(entry),
+                Ok::<Entry, _>(entry) => {
+                    upload_bytes -= entry.bytes.len();
+                    writer.complete_entry(entry);
+                }
                 Err(Fenced) => return log.get_lease().fence(),
             },
             result = writer.wait_until_due(), if has_capacity => {
@@ -101,6 +109,7 @@ pub(crate) async fn write_entries(
                     return;
                 }
                 if let Some(entry) = writer.build_entry().await {
+                    upload_bytes += entry.bytes.len();
                     uploads.push_back(upload_entry(&log, &store, entry));
                 }
             }

@@ -7,6 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use snapdisk_blockmap::map::read_segment_table;
 use snapdisk_catalog::{find_missing_index_key, read_indexed_manifest};
 use snapdisk_format::catalog::{IndexEntry, NameRecord, Pin, get_name_key};
+use snapdisk_format::encryption::KeyError;
 use snapdisk_format::envelope::VersionRecord;
 use snapdisk_format::keys::{
     get_manifest_key, get_object_key, get_snapshot_copy_key, get_version_record_key,
@@ -15,7 +16,9 @@ use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::root::Root;
 use snapdisk_format::{DecodeError, LogId, ObjectId, SegmentId, SnapshotId, VolumeId};
 use snapdisk_model::{CheckReport, Problem};
-use snapdisk_records::{ObjectError, read_manifest, read_record, read_required_record};
+use snapdisk_records::{
+    ObjectError, read_key_record, read_manifest, read_record, read_required_record,
+};
 
 use crate::Maintainer;
 use crate::check_root::{RootComparison, report_inconsistency};
@@ -134,6 +137,18 @@ impl Maintainer {
             VolumeState::Ready => manifest.name.clone(),
             _ => format!("deleted volume {id} (formerly {})", manifest.name),
         };
+        if let Some(key) = manifest.get_key_name().filter(|_| manifest.state == VolumeState::Ready)
+        {
+            match read_key_record(&self.store, &key).await {
+                // A purge destroys a key only after it has deleted the volume.
+                Ok(_) | Err(ObjectError::Key(KeyError::Destroyed(_))) => {}
+                Err(error @ ObjectError::Key(_)) => {
+                    let (volume, message) = (name.clone(), error.to_string());
+                    return Ok(vec![Problem { volume, message, is_unverified: false }]);
+                }
+                Err(error) => return Err(error),
+            }
+        }
         let is_incremental = scope == CheckScope::ChangesSinceFork;
         let mut progress = CheckProgress { is_incremental, ..CheckProgress::default() };
         for _ in 0..MAX_ATTEMPT_COUNT {

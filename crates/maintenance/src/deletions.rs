@@ -9,6 +9,9 @@ use snapdisk_runtime::{Instant, Runtime, Watch};
 
 /// Further deletions are left to the scan of the index.
 const MAX_DELETION_COUNT: usize = 64 << 10;
+const MAX_BATCH_SIZE: usize = 256;
+/// The oldest deletion waits this fraction of its minimum age for others to join its batch.
+const BATCH_DELAY_DIVISOR: u32 = 4;
 
 pub struct DeletionQueue {
     runtime: Runtime,
@@ -30,10 +33,18 @@ impl DeletionQueue {
         });
     }
 
-    /// Removes the oldest deletion, and returns it once it is `min_age` old.
-    pub async fn take_deletion(&self, min_age: Duration) -> IndexEntry {
-        let (deleted_at, entry) = self.entries.wait_for(VecDeque::pop_front).await;
-        self.runtime.sleep_until(deleted_at + min_age).await;
-        entry
+    pub fn is_empty(&self) -> bool {
+        self.entries.lock().is_empty()
+    }
+
+    /// Removes and returns the oldest deletions, once they are at least `min_age` old.
+    pub async fn take_deletions(&self, min_age: Duration) -> Vec<IndexEntry> {
+        let oldest = self.entries.wait_for(|entries| entries.front().map(|(time, _)| *time)).await;
+        self.runtime.sleep_until(oldest + min_age + min_age / BATCH_DELAY_DIVISOR).await;
+        let now = self.runtime.now();
+        self.entries.update(|entries| {
+            let due_count = entries.partition_point(|(time, _)| *time + min_age <= now);
+            entries.drain(..due_count.min(MAX_BATCH_SIZE)).map(|(_, entry)| entry).collect()
+        })
     }
 }

@@ -11,7 +11,7 @@ use snapdisk_format::VolumeId;
 use snapdisk_format::catalog::{Pin, get_origin_marker_prefix, parse_origin_marker_key};
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{Manifest, VolumeState};
-use snapdisk_records::{ObjectError, Versioned, read_manifest};
+use snapdisk_records::{ObjectError, Versioned, read_manifest, read_unverified_record};
 
 use crate::Maintainer;
 use crate::fork_index::ForkIndex;
@@ -92,7 +92,25 @@ impl Maintainer {
         &self,
         id: VolumeId,
     ) -> Result<Versioned<Manifest>, ObjectError> {
-        let (timeout, read) = (RELATED_READ_TIMEOUT, read_manifest(&self.store, id));
+        self.limit_related_read(id, read_manifest(&self.store, id)).await
+    }
+
+    /// Reports whether the pin of the fork `id` is stale. It needs no version record: staleness is
+    /// permanent, so a rolled-back manifest can only keep a pin for longer.
+    pub(crate) async fn read_pin_staleness(&self, id: VolumeId) -> Result<bool, ObjectError> {
+        let key = get_manifest_key(id);
+        let child = self
+            .limit_related_read(id, read_unverified_record::<Manifest>(&self.store, &key))
+            .await?;
+        child.map(|child| is_pin_stale(&child)).ok_or(ObjectError::Missing { key })
+    }
+
+    async fn limit_related_read<T>(
+        &self,
+        id: VolumeId,
+        read: impl Future<Output = Result<T, ObjectError>>,
+    ) -> Result<T, ObjectError> {
+        let timeout = RELATED_READ_TIMEOUT;
         let result = self.runtime.timeout(timeout, read).await;
         result.map_err(|_| ObjectError::TimedOut { key: get_manifest_key(id), timeout })?
     }

@@ -21,6 +21,7 @@ mod snapshot_holds;
 mod space;
 mod temporary;
 mod throttle;
+mod tombstones;
 mod usage;
 
 use std::sync::Arc;
@@ -37,6 +38,7 @@ pub use compaction::{CompactionRouter, CompactionTask};
 pub use deletions::DeletionQueue;
 pub use diff::list_changed_ranges;
 pub use policy::CompactionPolicy;
+pub use tombstones::TombstoneCollection;
 
 use snapdisk_blockmap::object_cache::ObjectCache;
 use snapdisk_catalog::CreationConfig;

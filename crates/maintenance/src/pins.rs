@@ -134,9 +134,10 @@ impl Maintainer {
         let mut stale_count = 0;
         while stale_count < pins.len() {
             let read_count = stale_count.clamp(1, MAX_CONCURRENT_CHILD_READS);
-            let reads = pins[stale_count..].iter().take(read_count).map(|pin| async {
-                self.read_related_manifest(pin.child).await.map(|child| is_pin_stale(&child))
-            });
+            let reads = pins[stale_count..]
+                .iter()
+                .take(read_count)
+                .map(|pin| self.read_pin_staleness(pin.child));
             for is_stale in join_all(reads).await {
                 if is_stale != Ok(true) {
                     return (stale_count, is_stale.err());

@@ -1,5 +1,6 @@
 //! Errors of the object store's content.
 
+use snapdisk_format::encryption::KeyError;
 use snapdisk_format::manifest::InvariantViolation;
 use snapdisk_format::{DecodeError, FORMAT_VERSION};
 use snapdisk_model::CatalogError;
@@ -26,6 +27,9 @@ pub enum ObjectError {
     InvalidCommit { key: String, cause: InvariantViolation },
     #[error("the store has not served object {key} within {timeout:?}")]
     TimedOut { key: String, timeout: std::time::Duration },
+    /// The data may be intact, so the rules that recover from damage must not apply to it.
+    #[error(transparent)]
+    Key(#[from] KeyError),
     #[error(transparent)]
     Store(#[from] StoreError),
 }
@@ -54,7 +58,9 @@ impl From<ObjectError> for CatalogError {
             ObjectError::Missing { .. } | ObjectError::Corrupt { .. } => {
                 Self::Damaged(error.to_string())
             }
-            ObjectError::NewerFormat { .. } => Self::FailedPrecondition(error.to_string()),
+            ObjectError::NewerFormat { .. } | ObjectError::Key(_) => {
+                Self::FailedPrecondition(error.to_string())
+            }
             ObjectError::InvalidCommit { .. } => Self::Internal(error.to_string()),
             ObjectError::RepeatedRequest { .. }
             | ObjectError::TimedOut { .. }

@@ -3,6 +3,7 @@
 mod error;
 pub mod events;
 mod index;
+mod keyring;
 mod known_version;
 mod manifest;
 mod records;
@@ -14,6 +15,7 @@ mod version;
 
 pub use error::ObjectError;
 pub use index::{list_complete_index, parse_index_entries};
+pub use keyring::{Keyring, destroy_key, list_key_names, read_key_record};
 pub use known_version::KnownVersion;
 pub use manifest::{ManifestCommit, begin_manifest_swap, swap_manifest};
 pub use records::*;

@@ -12,7 +12,7 @@ use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
 use crate::error::ObjectError;
-use crate::records::{SwapOutcome, Versioned, begin_replacement, replace_first_version};
+use crate::records::{SwapOutcome, Versioned, begin_replacement, replace_without_version_read};
 use crate::requests::archive_manifest_requests;
 use crate::rollback::VersionUpdate;
 use crate::snapshot_copy::update_snapshot_copy;
@@ -54,11 +54,12 @@ impl<'a> ManifestCommit<'a> {
         store: &Store,
     ) -> Result<(SwapOutcome<Manifest>, VersionUpdate), ObjectError> {
         let key = get_manifest_key(self.current.id);
-        // A draft has no version record, and every later read verifies the result.
-        if self.current.state == VolumeState::Creating
-            && self.next.state == VolumeState::Ready
+        // A draft has no version record, and a tombstone needs none.
+        if (self.current.state == VolumeState::Creating && self.next.state == VolumeState::Ready
+            || self.next.state == VolumeState::Tombstone)
             && let Some(result) =
-                replace_first_version(store, &key, &self.current.etag, self.next.clone()).await?
+                replace_without_version_read(store, &key, &self.current.etag, self.next.clone())
+                    .await?
         {
             return Ok(result);
         }

@@ -104,8 +104,8 @@ pub async fn create_unique_record<T: Record>(
     Box::pin(swap_unverified_record(store, key, None, value)).await
 }
 
-/// Replaces a record that has no version record yet. Returns `None` after a conflict.
-pub(crate) async fn replace_first_version<T: Record>(
+/// Replaces a record without a read of its version record. Returns `None` after a conflict.
+pub(crate) async fn replace_without_version_read<T: Record>(
     store: &Store,
     key: &str,
     etag: &ETag,

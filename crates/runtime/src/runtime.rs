@@ -47,6 +47,10 @@ pub trait Platform: Send + Sync + 'static {
     fn spawn_background(&self, future: BoxFuture<'static, ()>) {
         self.spawn(future);
     }
+    /// A platform without priorities treats it as [`Platform::spawn`].
+    fn spawn_background_until(&self, _deadline: Instant, future: BoxFuture<'static, ()>) {
+        self.spawn(future);
+    }
     fn is_background_thread(&self) -> bool {
         false
     }
@@ -179,8 +183,21 @@ impl Runtime {
         task
     }
 
-    /// Returns whether the caller runs on a thread of [`Runtime::spawn_background`]. On an overloaded
-    /// host these stall for seconds, so they must hold nothing that a client's read waits for.
+    /// Like [`Runtime::spawn_background`], but from `deadline` on, `future` runs on threads of normal
+    /// priority. Use it for work whose delay makes requests more expensive, since an overloaded
+    /// host would otherwise never catch up. See `journal/overload.md`.
+    pub fn spawn_background_until<T: Send + 'static>(
+        &self,
+        deadline: Instant,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        let (remote, task) = future.remote_handle();
+        self.0.spawn_background_until(deadline, remote.boxed());
+        task
+    }
+
+    /// Returns whether the caller runs background work, before or after its deadline. On an overloaded
+    /// host that work can stall for seconds, so it must hold nothing that a client's read waits for.
     pub fn is_background_thread(&self) -> bool {
         self.0.is_background_thread()
     }

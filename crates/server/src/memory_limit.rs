@@ -11,6 +11,9 @@ const DEFAULT_PART_DIVISOR: u64 = 8;
 /// With this much working memory, each budget has its default capacity.
 const FULL_WORKING_BYTES: u64 = DEFAULT_MEMORY_LIMIT_BYTES / 4 * 3;
 const MIN_WORKING_BYTES: u64 = FULL_WORKING_BYTES / 4;
+/// No budget covers a record of 32 MiB in each stream to and from the replicas, or in its reload
+/// after a store outage. So a server with replicas needs this much further working memory.
+const REPLICA_BYTES: u64 = 192 << 20;
 /// The allocator's overhead grows with the other parts, so the working memory is at least this
 /// fraction of their sum.
 const MIN_WORKING_DIVISOR: u64 = 3;
@@ -24,13 +27,14 @@ pub struct MemoryOptions {
     pub write_buffer_bytes: Option<u64>,
     pub memory_cache_bytes: Option<u64>,
     pub max_connection_count: Option<usize>,
+    pub has_replicas: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
 #[error(
     "--memory-limit is {limit_mib} MiB, but --write-buffer {write_buffer_mib}MiB, --memory-cache \
      {memory_cache_mib}MiB and --max-connections {connection_count} need {required_mib} MiB with \
-     the server's other budgets; raise the limit, or omit those options"
+     the server's other budgets{replica_note}; raise the limit, or omit those options"
 )]
 pub struct MemoryLimitError {
     limit_mib: u64,
@@ -38,6 +42,7 @@ pub struct MemoryLimitError {
     memory_cache_mib: u64,
     connection_count: usize,
     required_mib: u64,
+    replica_note: &'static str,
 }
 
 /// Returns each budget of the working memory, with the least value that isolates its volumes.
@@ -58,6 +63,7 @@ fn list_budgets(config: &mut ServerConfig) -> Vec<(&mut usize, usize)> {
         (&mut object_cache.background_fetch_budget_bytes, 0),
         (&mut maintenance.compaction.list_budget_bytes, 0),
         (&mut backup.transfer_budget_bytes, 0),
+        (&mut backup.max_listed_block_count, 0),
     ]
 }
 
@@ -88,7 +94,8 @@ impl ServerConfig {
         self.memory_limit_bytes = limit_bytes;
         let connection_count = &mut self.connections.max_connection_count;
         *connection_count = options.max_connection_count.unwrap_or(*connection_count);
-        let required_bytes = fixed_bytes + min_working_bytes.max(MIN_WORKING_BYTES);
+        let replica_bytes = if options.has_replicas { REPLICA_BYTES } else { 0 };
+        let required_bytes = fixed_bytes + min_working_bytes.max(MIN_WORKING_BYTES + replica_bytes);
         if limit_bytes < required_bytes {
             return Err(MemoryLimitError {
                 limit_mib: limit_bytes >> 20,
@@ -96,6 +103,7 @@ impl ServerConfig {
                 memory_cache_mib: memory_cache_bytes >> 20,
                 connection_count: *connection_count,
                 required_mib: required_bytes.div_ceil(1 << 20),
+                replica_note: if options.has_replicas { " and --replica-dir" } else { "" },
             });
         }
         Ok(())
@@ -125,6 +133,15 @@ mod tests {
             let mut config = create_config(options).unwrap();
             assert!(list_budgets(&mut config).iter().all(|(value, _)| **value >= 8));
         }
+    }
+
+    #[test]
+    fn server_with_replicas_needs_768_mib() {
+        let results = [512, 767, 768].map(|limit_mib: u64| {
+            let limit_bytes = Some(limit_mib << 20);
+            create_config(MemoryOptions { limit_bytes, has_replicas: true, ..Default::default() })
+        });
+        assert_eq!(results.map(|result| result.is_ok()), [false, false, true]);
     }
 
     #[test]

@@ -6,8 +6,8 @@ use serde::Deserialize;
 use snapdisk_cluster::{
     AcquireVolume, Cluster, ConfirmOwnership, DetachVolume, Drain, FenceLog, FindOpenConnections,
     GetStatus, ImportHistory, JoinPeerSet, ListCachedPieces, MoveVolume, PeerHeartbeat, Ping,
-    ProbeStore, ReadCachedPieces, ReadExtent, ReportClosedLog, RequestHandlers, VoteOnEviction,
-    VoteOnExit, WarmVolume,
+    ProbeStore, ReadCachedPieces, ReadExtent, RepairOwnedManifest, ReportClosedLog,
+    RequestHandlers, VoteOnEviction, VoteOnExit, WarmVolume,
 };
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_protocol::encode_message;
@@ -18,11 +18,12 @@ use crate::cumulative_usage::{GetIoTotals, MeasureVolumes, UsageReporter};
 use crate::edit_router::{CompactVolume, EditRouter, EditVolume, IsSnapshotOpen};
 use crate::gateway::{AttachVolume, HandOverAttachment, RecordSectorSize};
 use crate::gateway_contact::GetGatewayContact;
+use crate::key_requests::{ListMasterKeys, RevokeKeys};
 use crate::listing::{SummarizeVolumes, VolumeLister};
 use crate::loss_source::GetLastWriteLoss;
 use crate::maintenance::{ChangeReporter, JobRunner, ReportChanges, RunJob};
 use crate::member_credentials::GetCredentialName;
-use crate::operations::{CreateAttachedFork, VolumeOperations};
+use crate::operations::{AcquireAndAttach, CreateAttachedFork, VolumeOperations};
 use crate::quota_router::{QuotaCoordinator, RequestQuota};
 use crate::usage::{SampleUsage, UsageSampler};
 
@@ -96,6 +97,7 @@ macro_rules! define_requests {
 
 define_requests! {
     server {
+        AcquireAndAttach => volumes,
         AcquireVolume,
         ConfirmConnection => forwarded_clients,
         CreateAttachedFork => volumes,
@@ -110,16 +112,19 @@ define_requests! {
         IsSnapshotOpen => edit_router,
         JoinPeerSet,
         ListCachedPieces,
+        ListMasterKeys => cluster,
         MeasureVolumes => usage_reporter,
         PeerHeartbeat,
         Ping,
         ProbeStore,
         ReadCachedPieces,
         ReadClock,
+        RepairOwnedManifest,
         ReportChanges => change_reporter,
         ReadExtent,
         ReportClosedLog,
         RequestQuota => quota_coordinator,
+        RevokeKeys => cluster,
         RunBackupTasks => backups,
         RunJob => jobs,
         SampleUsage => usage,

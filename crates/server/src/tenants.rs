@@ -43,7 +43,10 @@ impl TenantOperations {
             .require_version(store.get_format_version(), "a tenant")
             .map_err(|error| ApiError::new(ErrorCode::FailedPrecondition, error.to_string()))?;
         let quota = QuotaChange { max_volume_count: max_volumes, max_size_bytes };
-        let state = tenants::create_tenant(runtime, store, request_id, &name, quota).await?;
+        let keyring = Some(self.node.object_cache.get_keyring())
+            .filter(|keyring| !keyring.get_master_keys().is_empty());
+        let state =
+            tenants::create_tenant(runtime, store, request_id, &name, quota, keyring).await?;
         Ok(describe_tenant(&name, &state))
     }
 
@@ -131,6 +134,8 @@ fn describe_tenant(name: &str, TenantState { record, used }: &TenantState) -> Te
     TenantInfo {
         name: name.to_owned(),
         created_at_unix_seconds: record.created_at_unix_seconds,
+        is_encrypted: record.key_id.is_some(),
+        is_purging: record.purge_id.is_some(),
         max_volumes: record.max_volume_count,
         max_size_bytes: record.max_size_bytes,
         volume_count: used.volume_count,

@@ -57,6 +57,18 @@ impl Platform for SplitPlatform {
         }));
     }
 
+    fn spawn_background_until(&self, deadline: Instant, mut future: BoxFuture<'static, ()>) {
+        let foreground = self.foreground.clone();
+        if foreground.now() >= deadline {
+            return foreground.spawn_detached(future);
+        }
+        self.spawn_background(Box::pin(async move {
+            if foreground.timeout(deadline - foreground.now(), &mut future).await.is_err() {
+                foreground.spawn_detached(future);
+            }
+        }));
+    }
+
     fn is_background_thread(&self) -> bool {
         IS_POLLING_BACKGROUND_TASK.get()
     }

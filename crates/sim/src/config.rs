@@ -51,6 +51,14 @@ impl ScenarioConfig {
         config
     }
 
+    /// Gives every seventh seed a master key, and so encrypted volumes.
+    pub fn select_encryption(&mut self, seed: u64) {
+        if seed % 7 == 3 {
+            self.cluster.server.object_cache.master_keys =
+                crate::server_settings::create_master_keys();
+        }
+    }
+
     /// Gives half of the seeds replicated volumes. A few of those have too few disks for a set.
     fn draw_replication(&mut self, random: &Random) {
         if random.draw_bool(0.5) {
@@ -131,6 +139,12 @@ fn draw_server(random: &Random, is_fault_free: bool) -> ServerConfig {
         table_page_entry_count: random.pick_item(&[1, 4, 512]),
         ..ObjectCacheConfig::default()
     };
+    // These follow from the draws above, so that they change no seed without backups.
+    config.backup.pack_bytes = config.object_cache.segment_bytes.min(64 * KIB) as u32;
+    config.backup.transfer_budget_bytes = config.object_cache.disk_cache_bytes as usize / 16;
+    config.backup.max_listed_block_count = 1 << (2 * config.object_cache.page_slot_bits);
+    config.backup.progress_interval =
+        Duration::from_millis(10 * config.object_cache.table_page_entry_count as u64);
     config.store.is_hedging_enabled = random.draw_bool(0.7);
     config.store.rejection_timeout = Some(pick_milliseconds(random, &[0, 3_000]));
     config.store.request_timeout = pick_milliseconds(random, &[300, 2_000]);
@@ -190,6 +204,7 @@ fn draw_engine(random: &Random) -> EngineConfig {
 fn draw_maintenance(random: &Random, config: &mut ServerConfig) {
     let maintenance = &mut config.maintenance;
     maintenance.creation.timeout = pick_milliseconds(random, &[600, 5_000]);
+    maintenance.creation.are_child_entries_trusted = random.draw_bool(0.7);
     maintenance.schedule =
         Schedule { interval_seconds: random.pick_item(&[0, 0, 4]), retention_seconds: 8 };
     if random.draw_bool(0.5) {

@@ -139,7 +139,8 @@ fn run_seed(seed: u64, log_filter: Option<String>) -> anyhow::Result<()> {
         std::process::exit(1);
     }));
     Simulation::run(seed, async |simulation| {
-        let config = ScenarioConfig::draw(&simulation.create_random());
+        let mut config = ScenarioConfig::draw(&simulation.create_random());
+        config.select_encryption(seed);
         if let Some(filter) = log_filter {
             println!("{config:?}");
             let builder = tracing_subscriber::fmt().with_env_filter(EnvFilter::try_new(filter)?);

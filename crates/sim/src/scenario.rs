@@ -83,6 +83,9 @@ pub async fn run_scenario(simulation: &Simulation, config: ScenarioConfig) {
     for _ in 0..workload.prepare_tenant_round().await {
         require_progress(&cluster, "a tenant's requests", workload.run_tenant_wave()).await;
     }
+    if workload.find_encrypted_tenant().is_some() {
+        require_progress(&cluster, "the purge of a tenant", workload.run_encryption_round()).await;
+    }
 }
 
 async fn require_progress(cluster: &Cluster, step: &str, future: impl Future<Output = ()>) {

@@ -2,9 +2,14 @@
 
 use std::time::Duration;
 
+use snapdisk_format::encryption::MasterKeys;
 use snapdisk_format::manifest::{Manifest, Schedule, SnapshotKind, VolumeState};
 use snapdisk_server::ServerConfig;
 use snapdisk_sim_runtime::Random;
+
+pub(crate) fn create_master_keys() -> MasterKeys {
+    MasterKeys::new(&[[1; 32], [2; 32]])
+}
 
 /// Changes the configuration of a server that joins a running cluster.
 pub(crate) fn vary_settings(random: &Random, config: &mut ServerConfig) {

@@ -61,7 +61,7 @@ impl From<Fenced> for AcquireError {
 /// The manifest that an acquisition replaces, unless it is outdated.
 pub(crate) enum KnownManifest {
     Recent(Versioned<Manifest>),
-    /// The acquisition also completes the volume's creation, with `content`.
+    /// The volume's first acquisition, which also stores `content`.
     Draft {
         draft: Versioned<Manifest>,
         content: Box<Manifest>,
@@ -190,6 +190,13 @@ impl Acquirer {
             _ => (read_manifest(&self.context.store, id).await?, None),
         };
         let is_new = first_content.is_some();
+        // The read of the key overlaps the acquisition. A session repeats it after a failure.
+        let object_cache =
+            self.context.object_cache.assign_key(first_content.as_ref().unwrap_or(&manifest.value));
+        if object_cache.get_key().is_some() {
+            let object_cache = object_cache.clone();
+            self.context.runtime.spawn_detached(async move { drop(object_cache.load_key().await) });
+        }
         let (manifest, loss_age_origin, log, batches, update) =
             self.advance_epoch(manifest, first_content).await?;
         let volume = Volume::open(

@@ -24,6 +24,8 @@ use crate::stream_window::StreamWindow;
 
 const ENCODER_SLOT_COUNT: usize = 6;
 const EVICTED_READ_SLOT_COUNT: usize = 4;
+/// The read of a larger evicted batch takes several slots.
+pub(crate) const EVICTED_READ_SLOT_BYTES: u64 = 8 << 20;
 const BACKGROUND_CHECKPOINT_SLOT_COUNT: usize = 8;
 
 pub(crate) struct Context {

@@ -64,7 +64,7 @@ pub async fn edit_owned_volume(runtime: &Runtime, volume: &Volume, edit: &Edit) 
             }
         }
         Edit::User(_, UserEdit::Delete { force: false, .. }) => {
-            volume.release(ReleaseKind::IfUnused, apply).await
+            volume.delete_if_unused(apply).await
         }
         Edit::User(_, UserEdit::Delete { force: true, .. }) => {
             volume.release(ReleaseKind::Discard, apply).await

@@ -174,7 +174,8 @@ impl Engine {
         self.0.acquirer.acquire_volume(id, known.map(KnownManifest::Recent)).await
     }
 
-    /// Replaces `draft`, a manifest in the state `Creating`, with `content` and this owner.
+    /// Replaces `draft`, which has never had an owner, with `content` and this owner. After a conflict,
+    /// it acquires the volume without `content`.
     pub async fn acquire_new_volume(
         &self,
         draft: Versioned<Manifest>,

@@ -1,11 +1,11 @@
-//! The attachment that a volume has from its creation.
+//! The attachment that a volume gets together with its first owner.
 
 use snapdisk_format::manifest::{
     Attachment, EndpointId, GatewayPosition, LatestAttachment, Manifest,
 };
 use snapdisk_format::{AttachmentId, ExportToken};
 
-/// `manifest` must not have been stored, so no client knows its tokens or its export name.
+/// The volume must never have had an owner, so that it has no writes and no clients.
 pub fn add_first_attachment(
     manifest: &mut Manifest,
     id: AttachmentId,

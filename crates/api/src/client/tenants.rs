@@ -30,6 +30,18 @@ impl Client {
         self.send_query(Method::DELETE, &get_tenant_path(name, "")?, &()).await
     }
 
+    pub async fn purge_tenant(
+        &self,
+        name: &str,
+        report_progress: impl Fn(Progress),
+    ) -> Result<PurgeTenantReport> {
+        self.run_job(&get_tenant_path(name, "/purge")?, &(), report_progress).await
+    }
+
+    pub async fn rewrap_keys(&self) -> Result<RewrapKeysReport> {
+        self.run_job("keys/rewrap", &(), |_| ()).await
+    }
+
     pub async fn list_selected_volumes(&self, filter: &VolumeFilter) -> Result<Vec<VolumeSummary>> {
         self.collect_pages("volumes", |page| ListVolumesRequest::new(page, filter)).await
     }

@@ -273,8 +273,25 @@ impl Client {
         let code =
             if status.is_server_error() { ErrorCode::Unavailable } else { ErrorCode::Internal };
         let fallback = ApiError::new(code, format!("{} returned status {status}", response.url()));
-        Err(AttemptError::Api(read_json(response, response_timeout).await.unwrap_or(fallback)))
+        let server = response.url().origin().ascii_serialization();
+        let error = read_json(response, response_timeout).await.unwrap_or(fallback);
+        Err(AttemptError::Api(explain_unknown_request(error, &server)))
     }
+}
+
+/// The client sends only the paths, parameters and fields of its own release, so a `server` that
+/// does not know one of them runs another release.
+fn explain_unknown_request(error: ApiError, server: &str) -> ApiError {
+    let prefixes = ["unknown path;", "unknown query parameter ", "Failed to deserialize the JSON"];
+    if !prefixes.iter().any(|prefix| error.message.starts_with(prefix)) {
+        return error;
+    }
+    let message = format!(
+        "{server} does not support this request; upgrade that server if it is older than this \
+         program ({})",
+        error.message
+    );
+    ApiError { message, ..error }
 }
 
 async fn send_request(

@@ -20,6 +20,7 @@ use snapdisk_format::root::Root;
 use snapdisk_format::{FORMAT_VERSION, Location, SnapshotId, VolumeId};
 use snapdisk_records::{ObjectError, read_manifest};
 use snapdisk_runtime::{Instant, Task};
+use tokio::sync::SemaphorePermit;
 
 use super::Worker;
 use crate::format::{
@@ -57,7 +58,6 @@ impl CopyTask {
         let context = &worker.context;
         context.request_limiter.acquire_tokens(REQUESTS_PER_VOLUME).await;
         let mut manifest = read_manifest(&context.store, self.volume).await?;
-        let _permit = context.admit_volume(&manifest).await;
         let base = self.read_base(worker, &manifest).await?;
         if self.is_selected && manifest.owner.is_some() {
             let result = context.host.checkpoint_volume(manifest).await;
@@ -145,6 +145,8 @@ struct Copier<'a> {
     last_record: Option<RecordId>,
     last_record_time: Instant,
     transferred_bytes: u64,
+    /// Kept across attempts, since a root can be collected during each wait for it.
+    large_volume_permit: Option<SemaphorePermit<'a>>,
 }
 
 impl<'a> Copier<'a> {
@@ -162,6 +164,7 @@ impl<'a> Copier<'a> {
             last_record: task.base,
             last_record_time: context.runtime.now(),
             transferred_bytes: 0,
+            large_volume_permit: None,
             worker,
             task,
             base,
@@ -181,6 +184,7 @@ impl<'a> Copier<'a> {
             record,
             name: is_named.then(|| source.name.clone()),
             tenant: manifest.tenant.clone(),
+            key_id: manifest.key_id,
             size_bytes: manifest.size_bytes,
             snapshot_count: manifest.iterate_visible_snapshots().count() as u64,
             parent: manifest.origin.map(|origin| origin.volume),
@@ -191,6 +195,9 @@ impl<'a> Copier<'a> {
     }
 
     async fn copy_roots(&mut self, manifest: &Manifest) -> Result<RecordId, ObjectError> {
+        if self.large_volume_permit.is_none() {
+            self.large_volume_permit = self.worker.context.admit_volume(manifest).await;
+        }
         let roots = list_distinct_roots(manifest);
         let has_earlier_packs = !self.packs.list_packs().is_empty();
         let complete_pages = BTreeSet::from_iter(self.roots.iter().map(|root| root.page));
@@ -206,15 +213,15 @@ impl<'a> Copier<'a> {
             let segments = list_referenced_segments(&self.page_cache, &roots).await?;
             packs.retain(|pack| pack.may_contain_any(&segments));
         }
+        self.large_volume_permit = None;
         self.write_record(VolumeRecord { manifest: Some(manifest.clone()), roots, packs }).await
     }
 
     async fn copy_root(&mut self, root: &Root) -> Result<(), ObjectError> {
         let config = &self.worker.context.config;
         let previous = self.roots.last().cloned().unwrap_or_default();
-        let page_cache = self.page_cache.clone();
         let mut reader =
-            WindowReader::new(&page_cache, [&previous, root], config.max_listed_block_count);
+            WindowReader::new(&self.worker.context, &self.page_cache, [&previous, root]);
         let mut has_uploaded = false;
         while let Some(window) = reader.read_window().await? {
             let items = window.into_added_items().into_iter().map(|item| (item.location, item));

@@ -9,6 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, CatalogError, ErrorCode, RequestId};
@@ -23,7 +24,7 @@ use snapdisk_records::{ObjectError, read_manifest};
 use super::Worker;
 use super::copy::find_fork_source;
 use crate::format::{RecordId, VolumeRecord};
-use crate::map_window::{MapWindow, WindowReader, list_distinct_roots, split_batches, sum_lengths};
+use crate::map_window::{WindowReader, list_distinct_roots, split_batches, sum_lengths};
 use crate::packs::{PackReader, PackSet, ReadOrder};
 
 /// Each further attempt requires that the draft was abandoned, or that a collector has compacted or
@@ -85,7 +86,6 @@ impl RestoreTask {
     ) -> Result<Option<RestoredVolume>, CatalogError> {
         let context = &worker.context;
         let (mut manifest, mut packs) = worker.read_complete_record(self.record).await?;
-        let _permit = context.admit_volume(&manifest).await;
         let (mut source, mut old_base) = (None, Root::default());
         if let Some((record, parent)) = self.parent {
             let record: VolumeRecord = worker.location.read_object(&record.get_key()).await?;
@@ -171,6 +171,12 @@ async fn renew_draft_during(
     }
 }
 
+struct WindowChanges {
+    changes: Vec<Change>,
+    /// The stored bytes of the blocks that `changes` have yet to copy.
+    inline_bytes: u64,
+}
+
 struct RootWriter {
     worker: Worker,
     object_cache: ObjectCache,
@@ -192,14 +198,11 @@ impl RootWriter {
         mut manifest: Manifest,
         [mut old, mut new]: [Root; 2],
     ) -> Result<Manifest, ObjectError> {
-        let max_count = self.worker.context.config.max_listed_block_count;
+        let _permit = self.worker.context.admit_volume(&manifest).await;
         let mut replacements = BTreeMap::from([(None, Root::default()), (old.page, new.clone())]);
         for root in list_distinct_roots(&manifest) {
             if let Entry::Vacant(entry) = replacements.entry(root.page) {
-                let mut reader = WindowReader::new(&self.object_cache, [&old, &root], max_count);
-                while let Some(window) = reader.read_window().await? {
-                    new = self.apply_window(&new, window).await?;
-                }
+                new = self.apply_difference(new, [&old, &root]).await?;
                 entry.insert(new.clone());
                 old = root;
             }
@@ -212,11 +215,28 @@ impl RootWriter {
         Ok(manifest)
     }
 
-    async fn apply_window(
+    /// Copies the blocks of each window while it writes the map of the previous one.
+    async fn apply_difference(
         self: &Arc<Self>,
-        base: &Root,
-        window: MapWindow,
+        mut base: Root,
+        roots: [&Root; 2],
     ) -> Result<Root, ObjectError> {
+        let mut reader = WindowReader::new(&self.worker.context, &self.object_cache, roots);
+        let mut next_changes = self.copy_next_window(&mut reader).await?;
+        while let Some(changes) = next_changes {
+            (base, next_changes) =
+                try_join(self.write_changes(&base, changes), self.copy_next_window(&mut reader))
+                    .await?;
+        }
+        Ok(base)
+    }
+
+    /// Returns `None` after the last window.
+    async fn copy_next_window(
+        self: &Arc<Self>,
+        reader: &mut WindowReader,
+    ) -> Result<Option<WindowChanges>, ObjectError> {
+        let Some(window) = reader.read_window().await? else { return Ok(None) };
         let context = &self.worker.context;
         let create_change = |(&block, location): (&BlockIndex, &Option<Location>)| match *location {
             Some(location) => (block, Change::Copy { block, location }),
@@ -239,9 +259,18 @@ impl RootWriter {
                 }
             }
         }
+        Ok(Some(WindowChanges { changes: changes.into_values().collect(), inline_bytes }))
+    }
+
+    async fn write_changes(
+        &self,
+        base: &Root,
+        WindowChanges { changes, inline_bytes }: WindowChanges,
+    ) -> Result<Root, ObjectError> {
+        let context = &self.worker.context;
         context.pace_transfer(inline_bytes).await;
         let _permit = context.transfer_budget.reserve(inline_bytes as u32 * BUDGET_FACTOR).await;
-        let (changes, relocation) = (changes.into_values().collect(), Relocation::default());
+        let relocation = Relocation::default();
         write_root(&self.object_cache, base, changes, &relocation, &|| self.allocate_segment())
             .await
     }

@@ -52,8 +52,7 @@ impl VerifyTask {
         }
         let (object_cache, mut verified_bytes) = (create_view(worker, &packs), 0);
         for root in list_distinct_roots(&manifest) {
-            let max_count = context.config.max_listed_block_count;
-            let mut reader = WindowReader::new(&object_cache, [&previous, &root], max_count);
+            let mut reader = WindowReader::new(context, &object_cache, [&previous, &root]);
             while let Some(window) = reader.read_window().await? {
                 let items = window.into_added_items();
                 verified_bytes += sum_lengths(&items);

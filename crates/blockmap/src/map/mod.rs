@@ -40,6 +40,8 @@ pub enum Change {
     Raw {
         first_block: BlockIndex,
         data: Bytes,
+        /// The loaded key of an encrypted volume.
+        key: Option<std::sync::Arc<snapdisk_format::encryption::TenantKey>>,
     },
     /// A stored block that is copied into a new segment, such as one in a log entry.
     Copy {

@@ -3,7 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use snapdisk_format::block::{MAX_STORED_BLOCK_LENGTH, VerifiedBlock, is_zero_block};
+use snapdisk_format::block::{
+    MAX_ENCRYPTED_BLOCK_LENGTH, MAX_STORED_BLOCK_LENGTH, VerifiedBlock, is_zero_block,
+};
 use snapdisk_format::page::TablePage;
 use snapdisk_format::root::{Geometry, Root, RootPage, SegmentTable};
 use snapdisk_format::{BLOCK_SIZE, BlockIndex, Location, ObjectId, SegmentId, keys};
@@ -76,7 +78,7 @@ impl Change {
     pub fn get_range(&self) -> Range<BlockIndex> {
         match *self {
             Self::Zero(ref range) => range.clone(),
-            Self::Raw { first_block, ref data } => {
+            Self::Raw { first_block, ref data, .. } => {
                 first_block..first_block + data.len().div_ceil(BLOCK_SIZE) as u64
             }
             Self::Copy { block, .. } | Self::Reference { block, .. } => block..block + 1,
@@ -156,7 +158,10 @@ fn estimate_stored_bytes(geometry: Geometry, changes: &[Change], edits: &TreeEdi
 
 pub(super) fn estimate_block_bytes(change: &Change) -> u64 {
     match change {
-        Change::Raw { data, .. } => (data.len() / BLOCK_SIZE * MAX_STORED_BLOCK_LENGTH) as u64,
+        Change::Raw { data, key: None, .. } => {
+            (data.len() / BLOCK_SIZE * MAX_STORED_BLOCK_LENGTH) as u64
+        }
+        Change::Raw { data, .. } => (data.len() / BLOCK_SIZE * MAX_ENCRYPTED_BLOCK_LENGTH) as u64,
         Change::Copy { location, .. } => location.length.into(),
         Change::Zero(_) | Change::Reference { .. } => 0,
     }
@@ -185,14 +190,15 @@ pub(super) async fn write_blocks(
         for change in batch {
             match change {
                 Change::Zero(range) => add_zero_range(edits, range.clone()),
-                Change::Raw { first_block, data } => {
+                Change::Raw { first_block, data, key } => {
                     let blocks = first_block.iterate_until(BlockIndex::MAX);
                     for (block, data) in blocks.zip(data.chunks(BLOCK_SIZE)) {
                         if is_zero_block(data) {
                             add_zero_range(edits, block..block + 1);
                         } else {
                             let builder = writer.get_block_builder().await;
-                            edits.blocks.push((block, Some(builder.append_block(block, data))));
+                            let location = builder.encode_block(block, data, key.as_deref());
+                            edits.blocks.push((block, Some(location)));
                         }
                         meter.add_work(1).await;
                     }

@@ -2,6 +2,8 @@
 
 use std::num::NonZeroU64;
 
+use snapdisk_format::encryption::MasterKeys;
+
 #[derive(Clone, Debug)]
 pub struct ObjectCacheConfig {
     /// The budget of all memory caches, decoded pages included.
@@ -17,6 +19,8 @@ pub struct ObjectCacheConfig {
     /// A checkpoint starts a new segment once the current one has this length.
     pub segment_bytes: u64,
     pub is_compression_enabled: bool,
+    /// They unwrap the keys of encrypted blocks. With at least one, new tenants are encrypted.
+    pub master_keys: MasterKeys,
     /// A page of a new map has `1 << page_slot_bits` slots, with `page_slot_bits` from 1 to 8.
     /// An existing map keeps the value that its root page records.
     pub page_slot_bits: u8,
@@ -42,6 +46,7 @@ impl Default for ObjectCacheConfig {
             disk_cache_bytes: 8 << 30,
             segment_bytes: 16 << 20,
             is_compression_enabled: true,
+            master_keys: MasterKeys::default(),
             page_slot_bits: 8,
             table_page_entry_count: 512,
             max_warm_up_bytes: 128 << 20,

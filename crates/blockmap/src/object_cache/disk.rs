@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdisk_format::{Location, ObjectId};
-use snapdisk_runtime::{Instant, TimeoutError};
+use snapdisk_runtime::{Instant, Runtime, TimeoutError};
 
 use super::disk_layout::RingLayout;
-use super::disk_ring::{DiskAddress, DiskContext, Ring};
+use super::disk_ring::{DiskAddress, DiskContext, Ring, SpawnWriter};
 use super::extent::Extent;
 use super::memory::MemoryCapacities;
 
@@ -31,14 +31,18 @@ pub(super) struct DiskCache {
 
 impl DiskCache {
     pub(super) async fn open(context: DiskContext, length: u64, memory: MemoryCapacities) -> Self {
-        let open_ring = async |start, length, memory_capacity| {
+        let open_ring = async |start, length, memory_capacity, spawn_writer: SpawnWriter| {
             let layout = RingLayout::new(start, length)?;
-            Some(Ring::open(context.clone(), layout, memory_capacity).await)
+            Some(Ring::open(context.clone(), layout, memory_capacity, spawn_writer).await)
         };
         let log_length = length / LOG_RING_DIVISOR;
+        // For each dropped log entry, the checkpoint of each of its volumes sends a GET. That costs far
+        // more than the write, so this writer has normal priority.
+        let spawn_log_writer: SpawnWriter =
+            |runtime, writer| runtime.spawn_background_until(Instant::default(), writer);
         let (segment_ring, log_ring) = futures::join!(
-            open_ring(0, length - log_length, memory.segment_extents),
-            open_ring(length - log_length, log_length, memory.log_extents)
+            open_ring(0, length - log_length, memory.segment_extents, Runtime::spawn_background),
+            open_ring(length - log_length, log_length, memory.log_extents, spawn_log_writer)
         );
         Self { context, segment_ring, log_ring, suspended_until: Mutex::default() }
     }

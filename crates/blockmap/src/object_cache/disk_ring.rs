@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use snapdisk_format::{Location, ObjectId};
 use snapdisk_runtime::{Disk, Instant, Runtime, Task};
@@ -99,6 +100,9 @@ impl RingState {
     }
 }
 
+/// Starts the task of a ring's writer, and so selects its priority.
+pub(super) type SpawnWriter = fn(&Runtime, BoxFuture<'static, ()>) -> Task<()>;
+
 pub(super) struct Ring {
     state: Arc<RingState>,
     queue_capacity: u64,
@@ -113,6 +117,7 @@ impl Ring {
         context: DiskContext,
         layout: RingLayout,
         memory_capacity: u64,
+        spawn_writer: SpawnWriter,
     ) -> Self {
         let (index, queue, has_queued_extent, has_dequeued_extent) = Default::default();
         let state =
@@ -123,7 +128,7 @@ impl Ring {
             RingWriter { context, state: state.clone(), next_sequence, next_position, retained };
         writer.recover_index().await;
         let queue_capacity = memory_capacity.max(MIN_QUEUE_BYTES);
-        Self { state, queue_capacity, _writer: runtime.spawn_background(writer.run()) }
+        Self { state, queue_capacity, _writer: spawn_writer(&runtime, Box::pin(writer.run())) }
     }
 
     pub(super) fn get_capacity(&self) -> u64 {

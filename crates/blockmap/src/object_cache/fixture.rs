@@ -91,5 +91,6 @@ pub(crate) fn create_raw_change(blocks: Range<u64>, version: u64) -> Change {
     Change::Raw {
         first_block: BlockIndex(blocks.start),
         data: create_content(blocks, version).into(),
+        key: None,
     }
 }

@@ -30,6 +30,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
+use snapdisk_format::encryption::TenantKey;
+use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{ObjectId, SegmentId, VolumeId, keys};
 use snapdisk_runtime::{
     Disk, FairBudget, FairPermit, Instant, RateLimiter, Runtime, TenantId, Watch,
@@ -54,7 +56,7 @@ pub use self::warm_up::MAX_PIECE_BYTES;
 pub(crate) use self::work_meter::WorkMeter;
 use crate::open_snapshots::OpenSnapshots;
 use crate::read_rate::ReadRate;
-use snapdisk_records::ObjectError;
+use snapdisk_records::{Keyring, ObjectError};
 
 /// Small segments have this fraction of the segments' budget, so that a snapshot does not queue
 /// behind large ones.
@@ -90,6 +92,8 @@ pub struct ObjectCache {
     /// Multiplies the number of pages or blocks that an operation on a map reads at once.
     batch_factor: usize,
     request_limiter: Option<Arc<RateLimiter>>,
+    /// Decrypts the blocks that this view decodes. The caches hold them encrypted.
+    key: Option<Arc<TenantKey>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -118,6 +122,7 @@ struct Shared {
     small_segment_reserve: FairBudget,
     counters: Arc<Counters>,
     open_snapshots: OpenSnapshots,
+    keyring: Keyring,
 }
 
 impl ObjectCache {
@@ -152,6 +157,7 @@ impl ObjectCache {
             speculation: Mutex::default(),
             sequential_rate: Mutex::default(),
             open_snapshots: OpenSnapshots::default(),
+            keyring: Keyring::new(store.clone(), config.master_keys.clone()),
             prefetch_task_slots: FairBudget::with_headroom(
                 PREFETCH_TASK_COUNT,
                 PREFETCH_HEADROOM_TASK_COUNT,
@@ -181,6 +187,7 @@ impl ObjectCache {
             tenant: TenantId::default(),
             batch_factor: 1,
             request_limiter: None,
+            key: None,
         }
     }
 
@@ -260,6 +267,28 @@ impl ObjectCache {
     /// Returns a view whose GETs count against the share of `volume`.
     pub fn assign_volume(&self, volume: VolumeId) -> Self {
         Self { tenant: TenantId(volume.0), ..self.clone() }
+    }
+
+    pub fn get_keyring(&self) -> &Keyring {
+        &self.shared.keyring
+    }
+
+    /// Returns a view that decodes the blocks of the volume of `manifest`.
+    pub fn assign_key(&self, manifest: &Manifest) -> Self {
+        Self { key: self.shared.keyring.find_key(manifest), ..self.clone() }
+    }
+
+    /// Returns `None` unless this view is that of an encrypted volume.
+    pub fn get_key(&self) -> Option<&Arc<TenantKey>> {
+        self.key.as_ref()
+    }
+
+    /// Returns once this view's key, if it has one, is usable.
+    pub async fn load_key(&self) -> Result<(), ObjectError> {
+        match &self.key {
+            Some(key) => self.shared.keyring.load_key(key).await,
+            None => Ok(()),
+        }
     }
 
     /// Returns a view that uses more memory and fewer round trips to walk or rewrite a large map.

@@ -335,14 +335,23 @@ impl ObjectCache {
         first_block: BlockIndex,
         output: &mut [u8],
     ) -> Result<ReadSource, ObjectError> {
+        self.load_key().await?;
+        let mut key_result = Ok(());
         let mut read = Read::new(self, 0, |index, bytes: &[u8]| {
             let (block, location) = blocks[index];
             let output = &mut output[(block - first_block) as usize * BLOCK_SIZE..][..BLOCK_SIZE];
-            VerifiedBlock::verify(bytes, block, location)?.decompress_into(output)
+            let verified = VerifiedBlock::verify(bytes, block, location)?;
+            // The bytes are intact, so they are neither fetched again nor reported as corrupt.
+            if let Err(error) = verified.decode_into(block, self.key.as_deref(), output)? {
+                key_result = Err(error);
+            }
+            Ok(())
         });
         read.is_caching_blocks =
             self.can_fill_caches() && blocks.len() <= MAX_SMALL_READ_BLOCK_COUNT;
-        read.read_items(list_block_items(blocks)).await
+        let source = read.read_items(list_block_items(blocks)).await?;
+        key_result?;
+        Ok(source)
     }
 
     /// Returns the verified stored bytes of `blocks`, concatenated. They are not cached, since

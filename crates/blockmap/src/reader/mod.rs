@@ -180,19 +180,30 @@ impl VolumeReader {
 
     /// Fetches the root page and the recorded working set.
     pub async fn prefetch_working_set(&self, root: &Root) {
+        self.prefetch_hinted_blocks(root, self.0.volume).await;
+    }
+
+    /// Like [`Self::prefetch_working_set`], for a volume that no server has read from.
+    pub async fn prefetch_inherited_working_set(&self, root: &Root) {
+        self.prefetch_hinted_blocks(root, None).await;
+    }
+
+    async fn prefetch_hinted_blocks(&self, root: &Root, volume: Option<VolumeId>) {
         let Some(location) = root.page else { return };
-        let Shared { object_cache, volume, origin, state, .. } = &*self.0;
+        let Shared { object_cache, origin, state, .. } = &*self.0;
         let load_hint = |volume: Option<VolumeId>| {
             OptionFuture::from(volume.map(|volume| load_working_set(object_cache, volume)))
         };
         let (own_hint, origin_hint, _) = futures::join!(
-            load_hint(*volume),
+            load_hint(volume),
             load_hint(*origin),
             object_cache.load_page::<RootPage>(location)
         );
-        if let Some(hint) = own_hint.flatten().or(origin_hint.flatten()) {
+        let own_hint = own_hint.flatten();
+        let is_inherited = own_hint.is_none();
+        if let Some(hint) = own_hint.or(origin_hint.flatten()) {
             object_cache.get_runtime().mark_coverage("working_set_prefetched");
-            let ranges = state.lock().working_set.load_hint(hint);
+            let ranges = state.lock().working_set.load_hint(hint, is_inherited);
             prefetch_ranges(object_cache, root, &ranges, PrefetchKind::WorkingSet).await;
         }
     }
@@ -208,8 +219,9 @@ impl VolumeReader {
         let mut state = self.0.state.lock();
         let get_server_rate = || self.0.object_cache.get_sequential_rate();
         let pattern = state.streams.record_read(&blocks, now, get_server_rate);
-        // Readahead already serves a stream.
-        if pattern == ReadPattern::Random && self.0.volume.is_some() {
+        if pattern != ReadPattern::Random {
+            state.working_set.record_stream_read(&blocks);
+        } else if self.0.volume.is_some() {
             state.working_set.record_read(&blocks);
             if !std::mem::replace(&mut state.is_save_scheduled, true) {
                 state.save_task = Some(self.spawn_delayed_save(state.save_delay));

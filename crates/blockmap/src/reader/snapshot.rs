@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use snapdisk_format::manifest::Snapshot;
+use snapdisk_format::manifest::{Manifest, Snapshot};
 use snapdisk_format::root::Root;
 use snapdisk_format::{BLOCK_SIZE, SnapshotId, VolumeId};
 use snapdisk_records::{ObjectError, read_snapshot_source};
@@ -29,6 +29,7 @@ pub struct SnapshotReader {
 }
 
 impl SnapshotReader {
+    /// For an encrypted volume, `object_cache` must be a result of [`ObjectCache::assign_key`].
     pub fn new(object_cache: ObjectCache, volume: VolumeId, snapshot: &Snapshot) -> Self {
         let register = || object_cache.get_open_snapshots().register_reader(volume, snapshot.id);
         Self {
@@ -39,6 +40,17 @@ impl SnapshotReader {
             root: Arc::new(Mutex::new(snapshot.root.clone())),
             size_bytes: snapshot.size_bytes,
         }
+    }
+
+    /// Like [`Self::new`], but loads the key of an encrypted volume.
+    pub async fn open_snapshot(
+        object_cache: &ObjectCache,
+        manifest: &Manifest,
+        snapshot: &Snapshot,
+    ) -> Result<Self, ObjectError> {
+        let reader = Self::new(object_cache.assign_key(manifest), manifest.id, snapshot);
+        reader.reader.get_object_cache().load_key().await?;
+        Ok(reader)
     }
 
     /// See [`VolumeReader::clear_miss_history`].

@@ -295,6 +295,38 @@ fn fork_prefetches_the_working_set_of_its_origin() {
 }
 
 #[test]
+fn only_a_fork_prefetches_the_streams_of_a_working_set() {
+    Simulation::run(0, async |simulation| {
+        let fixture = Fixture::new(&simulation);
+        let root = write_fragmented_root(&fixture).await;
+        // The kernel's readahead sends such requests for a program's files.
+        let read_streams = async |reader: &VolumeReader| {
+            for (start, request_block_count) in [(1000, 32), (3000, 256)] {
+                for first_block in (start..start + 512).step_by(request_block_count) {
+                    let mut output = vec![0; request_block_count * BLOCK_SIZE];
+                    let blocks = BlockIndex(first_block)
+                        ..BlockIndex(first_block) + request_block_count as u64;
+                    let ranges = std::slice::from_ref(&blocks);
+                    reader.read(&root, ranges, blocks.start, &mut output).await.unwrap();
+                }
+            }
+        };
+        let reader = VolumeReader::new(fixture.open_cold_cache().await, VOLUME, None);
+        read_scattered_blocks(&reader, &root, 50).await;
+        read_streams(&reader).await;
+        reader.save_working_set().await;
+
+        for (volume, is_prefetch_expected) in [(VOLUME, false), (VolumeId(2), true)] {
+            let object_cache = fixture.open_cold_cache().await;
+            let reader = VolumeReader::new(object_cache, volume, Some(VOLUME));
+            reader.prefetch_working_set(&root).await;
+            let round_trip_count = fixture.count_round_trips(read_streams(&reader)).await.1;
+            assert_eq!(round_trip_count == 0, is_prefetch_expected, "{volume}");
+        }
+    });
+}
+
+#[test]
 fn snapshot_is_read_at_any_alignment() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);

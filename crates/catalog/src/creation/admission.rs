@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, try_join_all};
+use snapdisk_format::KeyId;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_model::CatalogError;
 use snapdisk_records::{SwapOutcome, Versioned, read_manifest, swap_manifest};
@@ -26,14 +27,15 @@ impl Creator {
 
     /// Creates the index entries of `content`, and reserves its quota. A failure abandons `draft`.
     /// The name is bound first, so the loser of a race for a name takes no quota from another request.
+    /// Returns the key of the tenant's new volumes.
     pub(super) async fn admit_volume(
         &self,
         draft: &Versioned<Manifest>,
         content: &Manifest,
-    ) -> Result<(), CatalogError> {
+    ) -> Result<Option<KeyId>, CatalogError> {
         let Self { runtime, store, config, .. } = self;
         let reserve = async {
-            let Some(request) = QuotaRequest::for_creation(content) else { return Ok(()) };
+            let Some(request) = QuotaRequest::for_creation(content) else { return Ok(None) };
             let router = self.quota_router.as_deref().ok_or_else(|| {
                 CatalogError::Internal("this creator has no router for quota requests".to_owned())
             })?;
@@ -41,8 +43,10 @@ impl Creator {
         };
         let keys = content.list_filter_index_keys();
         let (indexing, reservation) = join(create_empty_objects(store, &keys), reserve).await;
-        let Err(error) = reservation.and(indexing.map_err(CatalogError::from)) else {
-            return Ok(());
+        let error = match (reservation, indexing) {
+            (Ok(key_id), Ok(())) => return Ok(key_id),
+            (Err(error), _) => error,
+            (_, Err(error)) => error.into(),
         };
         let (SwapOutcome::Applied(current) | SwapOutcome::Superseded(current)) =
             swap_manifest(runtime, store, draft, draft.value.clone().into_tombstone()).await?;
@@ -51,7 +55,7 @@ impl Creator {
     }
 }
 
-/// Returns once the tenant's record covers `request`.
+/// Returns once the tenant's record covers `request`, with the key of the tenant's new volumes.
 ///
 /// A refusal waits for the outcomes of the changes that were pending at the first attempt, and
 /// cancels those that have none after `config.timeout`. So a crashed request uses no quota.
@@ -61,14 +65,13 @@ pub async fn reserve_quota(
     config: &CreationConfig,
     router: &dyn QuotaRouter,
     request: QuotaRequest,
-) -> Result<(), CatalogError> {
+) -> Result<Option<KeyId>, CatalogError> {
     let mut backoff = Backoff::new(INITIAL_POLL_INTERVAL, MAX_POLL_INTERVAL);
     let mut awaited = None;
     loop {
-        let QuotaDecision::Exceeded { message, pending_changes } =
-            router.request_quota(request.clone()).await?
-        else {
-            return Ok(());
+        let (message, pending_changes) = match router.request_quota(request.clone()).await? {
+            QuotaDecision::Granted(key_id) => return Ok(key_id),
+            QuotaDecision::Exceeded { message, pending_changes } => (message, pending_changes),
         };
         let (deadline, awaited_changes) = awaited
             .get_or_insert_with(|| (runtime.now() + config.timeout, pending_changes.clone()));
@@ -96,7 +99,7 @@ async fn cancel_change(
     let manifest = read_manifest(store, volume).await?;
     match request_id {
         None => {
-            let config = CreationConfig { timeout: Duration::ZERO };
+            let config = CreationConfig { timeout: Duration::ZERO, ..CreationConfig::default() };
             abandon_creation(runtime, store, &config, manifest).await?;
         }
         Some(request_id) if manifest.state == VolumeState::Ready => {

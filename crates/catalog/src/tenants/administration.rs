@@ -8,14 +8,14 @@ use snapdisk_format::tenant::{
 };
 use snapdisk_model::{CatalogError, MutationError, RequestId, validate_name};
 use snapdisk_records::{
-    ObjectError, SwapOutcome, VersionedRecord, find_record_damage, swap_record,
+    Keyring, ObjectError, SwapOutcome, VersionedRecord, find_record_damage, swap_record,
 };
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
 use super::transaction::{
-    MAX_CONCURRENT_READS, Transaction, create_missing_tenant_error, read_tenant_record,
-    replace_tenant_record, select_settled_charge,
+    MAX_CONCURRENT_READS, Transaction, create_missing_tenant_error, create_purging_error,
+    read_tenant_record, replace_tenant_record, select_settled_charge,
 };
 use crate::read_indexed_manifest;
 
@@ -63,20 +63,33 @@ async fn compute_state(runtime: &Runtime, store: &Store, record: &TenantRecord) 
 }
 
 /// Also replaces a lost or corrupt record, with a count of the tenant's existing volumes.
+/// With a `keyring`, a new tenant is encrypted.
 pub async fn create_tenant(
     runtime: &Runtime,
     store: &Store,
     request_id: RequestId,
     name: &str,
     quota: QuotaChange,
+    keyring: Option<&Keyring>,
 ) -> Result<TenantState, CatalogError> {
     validate_name("tenant", name)?;
+    // Each attempt creates its key after it has read the record, so no earlier purge destroys that key.
+    let create_key = || async move {
+        match keyring {
+            Some(keyring) => keyring.create_key(runtime, name).await.map(Some),
+            None => Ok(None),
+        }
+    };
     let created_at_unix_seconds = runtime.get_unix_time().as_secs();
     let mut created = TenantRecord { created_at_unix_seconds, ..TenantRecord::default() };
     quota.apply(&mut created);
     if let Some(damage) = find_record_damage::<TenantRecord>(store, &get_tenant_key(name)).await? {
         let mut record = TenantRecord { request_ids: vec![request_id.0], ..created.clone() };
         count_volumes(store, name, &mut record).await?;
+        // A rebuilt record keeps the encryption of the tenant's volumes.
+        if [record.volumes, record.temporary_volumes] == [Charge::default(); 2] {
+            record.key_id = create_key().await?;
+        }
         record.advance_version(runtime);
         match damage.get_etag() {
             Some(_) => damage.replace_record(store, record).await?,
@@ -85,11 +98,14 @@ pub async fn create_tenant(
     }
     let created = &created;
     change_tenant(runtime, store, request_id, name, |record| async move {
+        if record.purge_id.is_some() {
+            return Err(create_purging_error(name));
+        }
         if !record.is_deleted {
             return Err(CatalogError::AlreadyExists(format!("tenant {name} already exists")));
         }
         let TenantRecord { version, request_ids, .. } = record;
-        Ok(TenantRecord { version, request_ids, ..created.clone() })
+        Ok(TenantRecord { version, request_ids, key_id: create_key().await?, ..created.clone() })
     })
     .await
 }
@@ -108,7 +124,10 @@ pub async fn update_tenant(
         }
         quota.apply(&mut record);
         if should_recount {
+            // A restored encrypted volume must not make its unencrypted tenant appear encrypted.
+            let key_id = record.key_id;
             count_volumes(store, name, &mut record).await?;
+            record.key_id = key_id;
         }
         Ok(record)
     })
@@ -139,7 +158,7 @@ pub async fn delete_tenant(
 }
 
 /// Applies `change` unless the record shows that `request_id` has had its effect, or was refused.
-async fn change_tenant<F: Future<Output = Result<TenantRecord, CatalogError>>>(
+pub(super) async fn change_tenant<F: Future<Output = Result<TenantRecord, CatalogError>>>(
     runtime: &Runtime,
     store: &Store,
     RequestId(request_id): RequestId,
@@ -186,7 +205,7 @@ async fn count_volumes(
         let Some(entry) = parse_filter_index_key(&key) else { return Ok(None) };
         match read_indexed_manifest(store, &entry).await? {
             Some(it) if it.state == VolumeState::Ready => {
-                Ok(Some((it.id, it.is_temporary, it.size_bytes)))
+                Ok(Some((it.id, it.is_temporary, it.size_bytes, it.key_id)))
             }
             Some(it) if it.state == VolumeState::Creating => Ok(None),
             _ => store.delete(&[key]).await.map(|()| None).map_err(ObjectError::from),
@@ -194,7 +213,9 @@ async fn count_volumes(
     });
     let volumes: Vec<_> = reads.buffer_unordered(MAX_CONCURRENT_READS).try_collect().await?;
     (record.volumes, record.temporary_volumes) = Default::default();
-    for (id, is_temporary, size_bytes) in volumes.into_iter().flatten() {
+    record.key_id = record.key_id.or(volumes.iter().flatten().find_map(|&(.., key_id)| key_id));
+    for (id, is_temporary, size_bytes, key_id) in volumes.into_iter().flatten() {
+        record.has_plaintext |= record.key_id.is_some() && key_id.is_none();
         if !record.reservations.contains_key(&id) {
             select_settled_charge(record, is_temporary).add_volume(size_bytes);
         }

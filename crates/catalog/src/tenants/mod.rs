@@ -11,6 +11,7 @@
 
 mod administration;
 mod ledger;
+mod purge;
 mod request;
 mod transaction;
 
@@ -18,4 +19,5 @@ pub use administration::{
     QuotaChange, TenantState, create_tenant, delete_tenant, read_tenant_state, update_tenant,
 };
 pub use ledger::{QuotaLedger, QuotaRouter};
+pub use purge::{PurgeTargets, begin_purge, finish_purge, list_purge_targets};
 pub use request::{PendingChange, QuotaDecision, QuotaRequest};

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use snapdisk_format::VolumeId;
 use snapdisk_format::catalog::IndexEntry;
 use snapdisk_format::manifest::Manifest;
+use snapdisk_format::{KeyId, VolumeId};
 use snapdisk_model::{CatalogError, RequestId, validate_name};
 
 use crate::limits::validate_size;
@@ -34,12 +34,10 @@ pub type PendingChange = (VolumeId, Option<RequestId>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum QuotaDecision {
-    Granted,
+    /// With the key of the tenant's new volumes.
+    Granted(Option<KeyId>),
     /// The request would fit if all of `pending_changes` failed, unless there are none.
-    Exceeded {
-        message: String,
-        pending_changes: BTreeSet<PendingChange>,
-    },
+    Exceeded { message: String, pending_changes: BTreeSet<PendingChange> },
 }
 
 impl QuotaRequest {

@@ -25,6 +25,8 @@ const READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// Bounds the size of the record.
 const MAX_RESERVATION_COUNT: usize = 10_000;
 const MAX_REQUESTS_PER_RESERVATION: usize = 1000;
+const IMPORT_QUOTA_HINT: &str = ". This counts only running and interrupted imports, which `tenant \
+    show` omits: wait for them, or delete the incomplete volumes that `volume list` shows";
 
 /// Also returns the record of a deleted tenant.
 pub(super) async fn read_tenant_record(
@@ -55,6 +57,12 @@ pub(super) async fn replace_tenant_record(
 
 pub(super) fn create_missing_tenant_error(name: &str) -> CatalogError {
     CatalogError::NotFound(format!("tenant {name} does not exist"))
+}
+
+pub(super) fn create_purging_error(name: &str) -> CatalogError {
+    CatalogError::FailedPrecondition(format!(
+        "tenant {name} is being purged; `snapdisk tenant delete {name} --purge` finishes that"
+    ))
 }
 
 /// The state of a volume, as of a read that followed that of the tenant's record.
@@ -181,8 +189,14 @@ impl Transaction {
         let Some(manifest) = observation.manifest.as_ref().filter(|it| it.state == expected_state)
         else {
             // The request is late, and its commit cannot succeed any more.
-            return Ok(QuotaDecision::Granted);
+            return Ok(QuotaDecision::Granted(self.record.key_id));
         };
+        if self.record.purge_id.is_some() && request.request_id.is_none() {
+            return Err(create_purging_error(&request.tenant));
+        }
+        if manifest.restored_from.is_some() && manifest.key_id.is_none() {
+            self.record.has_plaintext |= self.record.key_id.is_some();
+        }
         let settled_bytes = observation.find_ready_manifest().map(|manifest| manifest.size_bytes);
         let reservation = self.record.reservations.get(&id);
         let charged_bytes = reservation.map(|it| it.size_bytes).or(settled_bytes);
@@ -221,15 +235,17 @@ impl Transaction {
         {
             reservation.request_ids.push(request_id);
         }
-        Ok(QuotaDecision::Granted)
+        Ok(QuotaDecision::Granted(self.record.key_id))
     }
 
     /// An import's temporary volume and its fork exist together, so each kind has the whole quota. A
     /// temporary volume must also fit beside the others, so that an import fails before it uploads.
     fn check_growth(&self, request: &QuotaRequest, growth: Charge) -> Option<QuotaDecision> {
         let kinds = [false].into_iter().chain(request.is_temporary.then_some(true));
-        let describe_excess = |charge| self.describe_excess(request, charge, growth);
         let mut refusals = kinds.filter_map(|is_temporary| {
+            let hint = if is_temporary { IMPORT_QUOTA_HINT } else { "" };
+            let describe_excess =
+                |charge| Some(self.describe_excess(request, charge, growth)? + hint);
             let message = describe_excess(self.sum_reserved_charge(is_temporary))?;
             let (actual_charge, pending_changes) = self.sum_actual_charge(is_temporary);
             Some(match describe_excess(actual_charge) {

@@ -230,11 +230,12 @@ fn format_backups(list: &BackupList) -> String {
             (0, false) => "named".to_owned(),
             (count, _) => format!("{count} omitted"),
         };
+        let note = if backup.is_recovered { ", recovered" } else { "" };
         [
             backup.id.to_string(),
             backup.cluster.clone(),
             format_time(backup.started_at_unix_seconds),
-            format!("{} ({scope})", backup.volume_count),
+            format!("{} ({scope}{note})", backup.volume_count),
             backup.snapshot_count.to_string(),
             format_size(backup.transferred_bytes),
         ]

@@ -40,6 +40,9 @@ pub struct Arguments {
     /// The latency that the store adds to each request
     #[arg(long, value_name = "DURATION", default_value = "50ms")]
     store_latency: humantime::Duration,
+    /// Passed to each server, so that new tenants are encrypted
+    #[arg(long, value_name = "FILE")]
+    master_key: Vec<PathBuf>,
 }
 
 impl Arguments {
@@ -162,7 +165,8 @@ fn spawn_server(arguments: &Arguments, directory: &Path, number: u16) -> Result<
         ("--replica-disk", &"256MiB"),
         ("--failure-domain", &name),
     ];
-    Service::spawn(&name, "server", &flags, directory)
+    let keys = arguments.master_key.iter().map(|path| ("--master-key", path as &dyn AsRef<OsStr>));
+    Service::spawn(&name, "server", &Vec::from_iter(flags.into_iter().chain(keys)), directory)
 }
 
 fn format_instructions(

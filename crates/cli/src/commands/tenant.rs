@@ -1,9 +1,10 @@
 //! `snapdisk tenant`.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde_json::json;
-use snapdisk_api::{CreateTenantRequest, TenantInfo, UpdateTenantRequest};
+use snapdisk_api::{CreateTenantRequest, PurgeTenantReport, TenantInfo, UpdateTenantRequest};
 
+use super::maintenance::show_progress;
 use crate::arguments::parse_size;
 use crate::client::ClientOptions;
 use crate::output::{format_fields, format_size, format_table, format_time};
@@ -40,7 +41,14 @@ pub enum Command {
         recount: bool,
     },
     /// Delete a tenant that has no volumes
-    Delete { name: String },
+    Delete {
+        name: String,
+        /// Also delete its volumes and snapshots, even those in use, and destroy its encryption keys
+        #[arg(long)]
+        purge: bool,
+    },
+    /// Wrap the keys of all tenants with the servers' first --master-key alone; no data is rewritten
+    RewrapKeys,
 }
 
 #[derive(clap::Args)]
@@ -69,11 +77,38 @@ pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
             let request = UpdateTenantRequest { max_volumes, max_size_bytes: max_size, recount };
             options.print(&client.update_tenant(&name, &request).await?, format_tenant)
         }
-        Command::Delete { name } => {
+        Command::Delete { name, purge: true } => {
+            let report = client.purge_tenant(&name, show_progress("Deleting")?).await?;
+            options.print(&report, format_purge_report)
+        }
+        Command::RewrapKeys => {
+            let report = client.rewrap_keys().await?;
+            options.print(&report, |it| {
+                format!("Master key {} alone wraps {} key(s).", it.master_key, it.key_count)
+            })?;
+            ensure!(report.problems.is_empty(), "{}", report.problems.join("\n"));
+            Ok(())
+        }
+        Command::Delete { name, purge: false } => {
             client.delete_tenant(&name).await?;
             options.print(&json!({ "deleted": name }), |_| format!("Deleted tenant {name}."))
         }
     }
+}
+
+fn format_purge_report(report: &PurgeTenantReport) -> String {
+    let PurgeTenantReport { name, deleted_volume_count, is_unreadable } = report;
+    let remainder = match is_unreadable {
+        true => "Its keys are destroyed, so none of its data is readable in this cluster.",
+        false => {
+            "It had unencrypted data, which stays in the bucket until `snapdisk gc`, and in caches and \
+             replica files until it is overwritten."
+        }
+    };
+    format!(
+        "Deleted tenant {name} and {deleted_volume_count} volume(s). {remainder}\nBackups keep its \
+         data until they are pruned."
+    )
 }
 
 fn format_row(tenant: &TenantInfo) -> [String; 5] {
@@ -92,6 +127,8 @@ fn format_row(tenant: &TenantInfo) -> [String; 5] {
 fn format_tenant(tenant: &TenantInfo) -> String {
     let names = ["Name", "Volumes", "Max volumes", "Provisioned", "Max size"];
     let mut fields: Vec<_> = names.into_iter().zip(format_row(tenant)).collect();
+    fields.push(("Encrypted", tenant.is_encrypted.to_string()));
+    fields.extend(tenant.is_purging.then(|| ("Purge", "unfinished".to_owned())));
     fields.push(("Created", format_time(tenant.created_at_unix_seconds)));
     fields.extend(tenant.stored_bytes.map(|bytes| ("Stored", format_size(bytes))));
     if let Some(io) = &tenant.io {

@@ -315,6 +315,7 @@ fn format_volume(volume: &VolumeInfo) -> String {
         ("Schedule", format_schedule(volume.schedule)),
     ];
     fields.extend(volume.tenant.clone().map(|tenant| ("Tenant", tenant)));
+    fields.extend(volume.is_encrypted.then(|| ("Encrypted", true.to_string())));
     fields.extend((!volume.labels.is_empty()).then(|| ("Labels", format_labels(&volume.labels))));
     fields.extend(volume.max_iops.map(|count| ("Max IOPS", count.to_string())));
     fields.extend(volume.max_bandwidth.map(|bytes| ("Max bandwidth", format_size(bytes) + "/s")));

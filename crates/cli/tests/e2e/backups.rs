@@ -1,5 +1,7 @@
 //! `snapdisk backup`, with a second store for the backups.
 
+mod credentials;
+
 use serde_json::json;
 
 use crate::harness::{Cluster, run_qemu_io};
@@ -65,4 +67,17 @@ async fn commands_back_up_list_verify_restore_and_prune() {
     ] {
         cluster.run_cli(&format!("backup {arguments}")).await.expect_failure(expected_text);
     }
+}
+
+#[tokio::test]
+async fn server_that_was_started_on_the_location_does_not_prevent_a_restore() {
+    let mut store = Cluster::start(0).await;
+    let location = format!("--location {} --endpoint {}", Cluster::STORE, store.store_url);
+    let cluster = Cluster::start(1).await;
+    cluster.create_volume("work", VOLUME_BYTES).await;
+    cluster.run_cli(&format!("backup create {location}")).await.expect_success();
+    store.add_server().await;
+    let cluster = Cluster::start(1).await;
+    let report = cluster.run_cli_json(&format!("backup restore {location}")).await;
+    assert_eq!(report["restored_volume_count"], json!(1));
 }

@@ -7,6 +7,7 @@ mod bench;
 mod bucket_copies;
 mod dev_command;
 mod durability;
+mod encryption;
 mod failover;
 pub mod harness;
 mod http_api;

@@ -7,7 +7,8 @@ use snapdisk_workload::{Checker, Pattern};
 
 use crate::failover::create_checked_volumes;
 use crate::harness::{
-    Cluster, ClusterOptions, ServerProcess, VolumeLoad, connect_nbd, run_qemu_io, wait_until,
+    Cluster, ClusterOptions, ServerProcess, VolumeLoad, connect_nbd, run_command, run_qemu_io,
+    wait_until,
 };
 
 async fn start_cluster(server_count: usize) -> Cluster {
@@ -103,6 +104,28 @@ async fn volume_of_a_stopped_set_waits_until_a_member_is_declared_lost() {
     let (connection, ()) = tokio::join!(connect, declare_lost);
     assert!(connection.is_ok(), "the declaration did not release the waiting connection");
     verify_volume(&cluster.servers[3]).await;
+}
+
+/// A limit: the copy has the list of the directory's holders, but not its lock.
+#[tokio::test]
+#[should_panic(expected = "a copied directory has proven the exit of a paused server")]
+async fn volume_of_a_stopped_set_waits_although_a_members_directory_is_copied() {
+    let mut cluster = start_cluster(3).await;
+    let _client = write_marked_volume(&cluster).await;
+    cluster.servers.iter_mut().for_each(|server| server.process.pause());
+    let mut command = std::process::Command::new("cp");
+    command.current_dir(cluster.get_directory()).args(["-a", "server-1", "server-3"]);
+    run_command(command).await.expect_success();
+    let server = cluster.add_server().await;
+    let api = server.create_client();
+    let wait_for_fence = wait_until("the volume waits for the set", async || {
+        api.get_status().await.unwrap().waiting_logs.iter().any(|log| log.is_awaiting_fence)
+    });
+    tokio::select! {
+        biased;
+        () = verify_volume(server) => panic!("a copied directory has proven the exit of a paused server"),
+        () = wait_for_fence => {}
+    }
 }
 
 #[tokio::test]

@@ -211,6 +211,12 @@ impl Placer {
         self.select_target(class, &VolumeLoad::default(), |it| Some(it.server.clone())).await
     }
 
+    /// Like [`Self::select_first_owner`] for an existing volume, whose gateway's host it prefers.
+    pub async fn select_owner(&self, manifest: &Manifest) -> Option<Incarnation> {
+        let load = self.node.load_meter.get_volume_measurement(manifest.id).load;
+        self.select_target(manifest.settings.durability, &load, |it| Some(it.server.clone())).await
+    }
+
     /// Reports whether this server may acquire a new volume of `class` without a placement.
     pub fn is_taking_class(&self, class: Durability) -> bool {
         !self.node.is_draining()

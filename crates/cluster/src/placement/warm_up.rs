@@ -11,10 +11,11 @@ use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_blockmap::map::read_segment_table;
 use snapdisk_blockmap::object_cache::MAX_PIECE_BYTES;
 use snapdisk_blockmap::reader::VolumeReader;
+use snapdisk_format::encryption::KeyError;
 use snapdisk_format::manifest::{Durability, Incarnation};
 use snapdisk_format::root::Root;
 use snapdisk_format::{Location, VolumeId};
-use snapdisk_records::read_manifest;
+use snapdisk_records::{ObjectError, read_manifest};
 
 use crate::node::Node;
 use crate::peers::Peers;
@@ -43,6 +44,13 @@ impl ServerRequest for WarmVolume {
             return Err(ApiError::new(ErrorCode::FailedPrecondition, message));
         }
         let manifest = read_manifest(&node.store, self.0).await?.value;
+        // This server would refuse the volume's connections. Any other key error affects all servers alike.
+        if let Err(error @ ObjectError::Key(KeyError::MissingMasterKey { .. })) =
+            node.object_cache.assign_key(&manifest).load_key().await
+        {
+            let message = format!("server {} cannot take the volume: {error}", node.name);
+            return Err(ApiError::new(ErrorCode::FailedPrecondition, message));
+        }
         let is_replicated = manifest.settings.durability == Durability::Replicated;
         let (task_node, peers) = (node.clone(), peers.clone());
         let (mut sender, receiver) = futures::channel::oneshot::channel();

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::copies::CopyPurpose;
 use super::{Manifest, Snapshot, SnapshotKind, VolumeState};
 use crate::{SnapshotId, VolumeId};
 
@@ -36,57 +37,6 @@ impl Manifest {
     /// `root_id` is in `fork_sources`, as hidden ones unless users see them. Without `is_named`, the
     /// result has no head and no other snapshot.
     pub fn create_backup_copy(&self, is_named: bool, fork_sources: &BTreeSet<SnapshotId>) -> Self {
-        // The pattern is exhaustive, so a new field does not compile until it is copied or omitted.
-        let Self {
-            id,
-            name,
-            version: _,
-            commit_id: _,
-            state: _,
-            created_at_unix_seconds,
-            size_bytes,
-            sector_size,
-            epoch: _,
-            owner: _,
-            settings,
-            epoch_durability: _,
-            token: _,
-            generation: _,
-            last_write_loss: _,
-            is_write_cache_disabled: _,
-            root,
-            spill: _,
-            covered_sequence: _,
-            replay: _,
-            watermark: _,
-            attachment: _,
-            gateway_token: _,
-            latest_attachment: _,
-            connections: _,
-            is_epoch_complete: _,
-            confirming_log: _,
-            snapshots,
-            last_snapshot_id: _,
-            origin,
-            schedule,
-            request_ids: _,
-            refused_request_ids: _,
-            creation_request_id: _,
-            predecessor: _,
-            dropped_snapshots: _,
-            superseded_results: _,
-            is_temporary: _,
-            is_deletion_forced: _,
-            restored_from: _,
-            clean_ends: _,
-            tenant,
-            labels,
-            io_totals: _,
-            has_child_entries: _,
-            last_collection: _,
-            compaction_bound: _,
-            creating_command: _,
-        } = self;
         let copy_snapshot = |snapshot: &Snapshot| {
             let copy =
                 Snapshot { request_id: None, token: None, last_loss: None, ..snapshot.clone() };
@@ -98,25 +48,16 @@ impl Manifest {
             let source = Snapshot { kind, name, is_retired: false, is_temporary: false, ..copy };
             fork_sources.contains(&snapshot.root_id).then_some(source)
         };
-        let sources = Self {
-            size_bytes: *size_bytes,
-            snapshots: snapshots.iter().filter_map(copy_snapshot).collect(),
-            origin: origin.filter(|origin| origin.is_pin_required),
-            ..Self::new(*id, name, VolumeState::Deleted)
+        let fields = if is_named {
+            Self { state: VolumeState::Ready, ..self.copy_fields(CopyPurpose::Backup) }
+        } else {
+            let empty = Self::new(self.id, &self.name, VolumeState::Deleted);
+            Self { size_bytes: self.size_bytes, ..empty }
         };
-        if !is_named {
-            return sources;
-        }
         Self {
-            state: VolumeState::Ready,
-            created_at_unix_seconds: *created_at_unix_seconds,
-            sector_size: *sector_size,
-            settings: *settings,
-            root: root.clone(),
-            schedule: *schedule,
-            tenant: tenant.clone(),
-            labels: labels.clone(),
-            ..sources
+            snapshots: self.snapshots.iter().filter_map(copy_snapshot).collect(),
+            origin: self.origin.filter(|origin| origin.is_pin_required),
+            ..fields
         }
     }
 }

@@ -2,24 +2,47 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{GatewayPosition, Manifest};
+use super::{GatewayPosition, Manifest, SectorSizeRecord};
 use crate::{AttachmentId, ExportToken, WriteSequence};
+
+/// A source that has missed more later handovers than this reports an unclean end.
+const MAX_EARLIER_HANDOVER_COUNT: usize = 15;
 
 /// The last write of the attachments that have most recently ended cleanly. A gateway that finds its
 /// attachment ended compares it with its own last write.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CleanEnds {
     pub last_detach: Option<GatewayPosition>,
     pub last_handover: Option<GatewayPosition>,
+    /// The earlier values of `last_handover`, newest first.
+    #[serde(default)]
+    pub earlier_handovers: Vec<GatewayPosition>,
+}
+
+impl CleanEnds {
+    pub fn record_handover(&mut self, end: Option<GatewayPosition>) {
+        if let Some(earlier) = std::mem::replace(&mut self.last_handover, end) {
+            self.earlier_handovers.insert(0, earlier);
+            self.earlier_handovers.truncate(MAX_EARLIER_HANDOVER_COUNT);
+        }
+    }
+
+    /// Returns the last write of `attachment`, if a recent handover has ended it.
+    pub fn find_handover(&self, attachment: AttachmentId) -> Option<GatewayPosition> {
+        let mut ends = self.last_handover.iter().chain(&self.earlier_handovers);
+        ends.find(|end| end.attachment == attachment).copied()
+    }
 }
 
 /// The attachment that an incoming gateway continues, with the values that the gateway has derived
-/// its export name and its write rules from.
+/// its export name, its write rules and its device's geometry from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HandoverSource {
     pub attachment: AttachmentId,
     pub gateway_token: Option<ExportToken>,
     pub is_single_writer: bool,
+    #[serde(default)]
+    pub sector_size: SectorSizeRecord,
 }
 
 impl HandoverSource {
@@ -31,5 +54,11 @@ impl HandoverSource {
             && latest.end_sequence == Some(applied_sequence)
             && manifest.gateway_token == self.gateway_token
             && manifest.settings.is_single_writer == self.is_single_writer
+            && self.accepts_sector_size(manifest.sector_size)
+    }
+
+    /// A gateway that has seen no sector size has no kernel device, and accepts any.
+    pub fn accepts_sector_size(&self, record: SectorSizeRecord) -> bool {
+        self.sector_size.get_size().is_none_or(|size| record.get_size() == Some(size))
     }
 }

@@ -33,6 +33,10 @@ impl Manifest {
         let invariants = [
             ((self.id, &self.name) == (previous.id, &previous.name), IdentityChange),
             (self.tenant == previous.tenant, IdentityChange),
+            (
+                self.key_id == previous.key_id || previous.state == VolumeState::Creating,
+                IdentityChange,
+            ),
             (self.version > previous.version, Decrease("version")),
             (self.epoch >= previous.epoch, Decrease("epoch")),
             (self.watermark >= previous.watermark, Decrease("watermark")),
@@ -129,6 +133,7 @@ mod tests {
     fn each_violation_is_refused() {
         assert_eq!(check_change(|it| it.name.clear()), Err(IdentityChange));
         assert_eq!(check_change(|it| it.tenant = Some("a".into())), Err(IdentityChange));
+        assert_eq!(check_change(|it| it.key_id = Some(crate::KeyId(1))), Err(IdentityChange));
         assert_eq!(check_change(|it| it.version = 0), Err(Decrease("version")));
         assert_eq!(check_change(|it| it.start_epoch(create_owner("b"))), Err(Decrease("epoch")));
         assert_eq!(check_change(|it| it.watermark.sequence = 0), Err(Decrease("watermark")));

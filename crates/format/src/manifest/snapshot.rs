@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::copies::CopyPurpose;
 use super::sector_size::SectorSizeRecord;
 use super::write_loss::WriteLossId;
 use super::{Manifest, is_default};
@@ -93,67 +94,7 @@ impl Manifest {
     /// Returns the copy of the snapshots: the fields that a fork or an export of a visible snapshot
     /// needs if this manifest is damaged.
     pub fn create_snapshot_copy(&self) -> Self {
-        // The pattern is exhaustive, so a new field does not compile until it is copied or omitted.
-        let &Self {
-            id,
-            ref name,
-            ref tenant,
-            labels: _,
-            io_totals: _,
-            version,
-            commit_id: _,
-            state,
-            created_at_unix_seconds: _,
-            size_bytes: _,
-            sector_size: _,
-            epoch: _,
-            owner: _,
-            settings,
-            epoch_durability: _,
-            token: _,
-            generation: _,
-            last_write_loss: _,
-            is_write_cache_disabled: _,
-            root: _,
-            spill: _,
-            covered_sequence: _,
-            replay: _,
-            watermark: _,
-            attachment: _,
-            gateway_token: _,
-            latest_attachment: _,
-            clean_ends: _,
-            connections: _,
-            is_epoch_complete: _,
-            confirming_log: _,
-            snapshots: _,
-            last_snapshot_id,
-            has_child_entries: _,
-            last_collection: _,
-            compaction_bound: _,
-            origin,
-            restored_from,
-            schedule: _,
-            request_ids: _,
-            refused_request_ids: _,
-            creation_request_id: _,
-            predecessor: _,
-            dropped_snapshots: _,
-            superseded_results: _,
-            is_temporary: _,
-            is_deletion_forced: _,
-            creating_command: _,
-        } = self;
         let snapshots = self.iterate_visible_snapshots().cloned().collect();
-        Self {
-            tenant: tenant.clone(),
-            version,
-            settings,
-            snapshots,
-            last_snapshot_id,
-            origin,
-            restored_from,
-            ..Self::new(id, name, state)
-        }
+        Self { snapshots, ..self.copy_fields(CopyPurpose::Snapshots) }
     }
 }

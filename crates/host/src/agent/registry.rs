@@ -25,6 +25,9 @@ pub struct Registration {
     /// `Some` once clients may have used the attachment. A restart then only resumes it.
     pub report: Option<ReadyReport>,
     pub is_detaching: bool,
+    /// A detach or a handover has saved all writes. Any other end that a restart finds is a failure.
+    #[serde(default)]
+    pub has_ended_cleanly: bool,
 }
 
 impl Registration {

@@ -25,7 +25,10 @@ pub(crate) struct DeviceSupport {
 
 #[derive(Clone)]
 pub(super) enum Phase {
-    Attaching,
+    /// `is_restarted` is true if an earlier process has begun the attach.
+    Attaching {
+        is_restarted: bool,
+    },
     /// Only a saved state may be continued. `has_inheritance` is true after a reload.
     Resuming {
         has_inheritance: bool,
@@ -48,6 +51,7 @@ pub(super) struct SlotStatus {
     pub registration: Registration,
     pub phase: Phase,
     pub transfer: Transfer,
+    pub has_control_socket: bool,
     pub is_stop_pending: bool,
     /// Every wait for a stop request returns at once.
     pub is_abandoned: bool,
@@ -97,6 +101,7 @@ impl Slot {
                 registration,
                 phase,
                 transfer: Transfer::None,
+                has_control_socket: false,
                 is_abandoned: false,
             }),
             registry,
@@ -106,10 +111,11 @@ impl Slot {
 
     pub fn describe_attachment(&self) -> AttachmentInfo {
         let status = self.status.lock();
-        let Registration { name, request, mut report, is_detaching } = status.registration.clone();
+        let Registration { name, request, mut report, is_detaching, .. } =
+            status.registration.clone();
         let (mut statistics, mut error) = (None, None);
         let mut state = match &status.phase {
-            Phase::Attaching => AttachmentState::Attaching,
+            Phase::Attaching { .. } => AttachmentState::Attaching,
             Phase::Resuming { .. } => AttachmentState::Resuming,
             Phase::Running(gateway) => {
                 statistics = Some(gateway.get_statistics());
@@ -156,7 +162,7 @@ impl Slot {
                 ErrorCode::FailedPrecondition,
                 format!("{} was detached before it was ready", status.registration.name),
             ))),
-            Phase::Attaching | Phase::Resuming { .. } => None,
+            Phase::Attaching { .. } | Phase::Resuming { .. } => None,
         };
         self.status.wait_for(get_result).await
     }
@@ -171,10 +177,14 @@ impl Slot {
 
 #[async_trait]
 impl Supervisor for Slot {
-    /// A resume completes before the detach, since only that saves the retained writes.
+    /// A resume completes before the detach, since only that saves the retained writes. So does an
+    /// attach of an earlier process, whose attachment would otherwise remain in the cluster.
     async fn wait_for_stop_request(&self) {
         let take_request = |status: &mut SlotStatus| {
-            let is_resuming = matches!(status.phase, Phase::Resuming { .. });
+            let is_resuming = matches!(
+                status.phase,
+                Phase::Resuming { .. } | Phase::Attaching { is_restarted: true }
+            );
             let is_due = !is_resuming && std::mem::take(&mut status.is_stop_pending);
             (is_due || status.is_abandoned).then_some(())
         };
@@ -186,6 +196,10 @@ impl Supervisor for Slot {
         Ok(())
     }
 
+    fn report_control_socket(&self) {
+        self.status.update(|status| status.has_control_socket = true);
+    }
+
     fn check_new_attachment(&self) -> Result<()> {
         match self.status.lock().phase {
             Phase::Resuming { .. } => Err(HostError::EndedBeforeResume),
@@ -193,12 +207,20 @@ impl Supervisor for Slot {
         }
     }
 
+    fn report_clean_end(&self) {
+        let registration = &mut self.status.lock().registration;
+        registration.has_ended_cleanly = true;
+        self.save_registration(registration);
+    }
+
     fn report_ready(&self, report: ReadyReport) {
         let registration = &mut self.status.lock().registration;
         // A later restart must not end the attachment of another host.
         let was_forced = std::mem::take(&mut registration.request.force);
+        // This attachment may have replaced one whose resume has found a clean end.
+        let had_ended = std::mem::take(&mut registration.has_ended_cleanly);
         let previous = registration.report.replace(report);
-        if was_forced || previous != registration.report {
+        if was_forced || had_ended || previous != registration.report {
             self.save_registration(registration);
         }
     }

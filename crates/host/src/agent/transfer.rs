@@ -46,6 +46,17 @@ impl Drop for StoppedClients {
 }
 
 impl Agent {
+    /// Returns once each resuming attachment has bound its control socket, by which `snapdisk reload`
+    /// identifies the attachment's process. The wait does not depend on the cluster.
+    pub(crate) async fn wait_for_control_sockets(&self) {
+        for slot in self.list_slots() {
+            let is_resuming = |status: &SlotStatus| matches!(status.phase, Phase::Resuming { .. });
+            slot.status
+                .wait_until(|status| status.has_control_socket || !is_resuming(status))
+                .await;
+        }
+    }
+
     /// A stalled kernel device is left out, since the driver resends its requests as after a crash.
     /// A stalled socket fails the call, since its clients would lose their connections.
     pub(crate) async fn stop_clients(&self) -> Result<StoppedClients> {
@@ -102,7 +113,7 @@ fn has_clients(status: &SlotStatus) -> bool {
     match status.phase {
         Phase::Running(_) => !status.registration.is_detaching,
         Phase::Resuming { has_inheritance } => has_inheritance,
-        Phase::Attaching | Phase::Ended(_) => false,
+        Phase::Attaching { .. } | Phase::Ended(_) => false,
     }
 }
 

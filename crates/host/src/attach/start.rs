@@ -10,6 +10,7 @@ use snapdisk_attach::{
 };
 use snapdisk_format::AttachmentId;
 use snapdisk_runtime::system::create_runtime;
+use tokio::time::Instant;
 
 use super::Attachment;
 use super::discovery::{list_servers, sample_servers};
@@ -68,7 +69,11 @@ impl Attachment<'_> {
             return Ok(());
         }
         tracing::warn!("cannot resume the previous attachment: {cause}");
-        self.saved.record.gateway = None;
+        let state = self.saved.record.gateway.take();
+        if let (Some(state), GatewayError::Detached | GatewayError::HandedOver) = (state, cause) {
+            self.options.records.record_detach(state.export);
+            self.supervisor.report_clean_end();
+        }
         // Its filesystem relies on writes that may be lost.
         if let Some(device) = self.saved.record.device.take().filter(|it| it.is_configured()) {
             Driver::open()?.disconnect_device(device.get_path()).await?;
@@ -138,10 +143,6 @@ impl Attachment<'_> {
     pub(super) async fn attach_gateway(&mut self) -> Result<NbdGateway> {
         let Self { options, supervisor, .. } = *self;
         let is_resumable = options.is_resumable && !options.is_ephemeral;
-        let mode = match is_resumable {
-            true => StartMode::Resumable(self.saved.directory.open_writes()?),
-            false => StartMode::Volatile,
-        };
         let overlay_file =
             options.is_ephemeral.then(|| create_overlay_file(options)).transpose()?;
         let servers = supervisor
@@ -154,13 +155,8 @@ impl Attachment<'_> {
         config
             .dead_attachments
             .extend(interrupted_starts.iter().map(|(attachment, _)| *attachment));
-        config.attachment = Some(AttachmentId(create_runtime().random_u64()));
-        self.saved.record.starting_attachment = config.attachment;
         let is_requested = config.is_attachment_requested.clone();
-        let start = async {
-            self.saved.save_record()?;
-            self.start_gateway(config, mode).await
-        };
+        let start = self.request_attachment(config, is_resumable);
         let result = supervisor.defer_stop_request(start).await;
         // After a second stop request or a timeout, the next `attach` must replace a possible attachment.
         let is_outcome_unknown = is_requested.load(Ordering::Relaxed)
@@ -178,6 +174,31 @@ impl Attachment<'_> {
         }
         self.saved.record.gateway = is_resumable.then(|| gateway.get_resume_state());
         self.saved.save_record().map(|()| gateway)
+    }
+
+    /// Saves each identifier before a server receives it. After a kill, the next process can therefore
+    /// replace any attachment that this one has caused.
+    async fn request_attachment(
+        &mut self,
+        mut config: GatewayConfig,
+        is_resumable: bool,
+    ) -> Result<NbdGateway> {
+        let deadline = Instant::now() + config.attach_timeout;
+        loop {
+            let mode = match is_resumable {
+                true => StartMode::Resumable(self.saved.directory.open_writes()?),
+                false => StartMode::Volatile,
+            };
+            config.attachment = Some(AttachmentId(create_runtime().random_u64()));
+            self.saved.record.starting_attachment = config.attachment;
+            self.saved.save_record()?;
+            let result = self.start_gateway(config.clone(), mode).await;
+            let cause = result.as_ref().err().map(HostError::get_root_cause);
+            let is_outdated = matches!(cause, Some(HostError::Gateway(GatewayError::TokenChanged)));
+            if !is_outdated || Instant::now() >= deadline {
+                return result;
+            }
+        }
     }
 
     async fn start_gateway(&self, config: GatewayConfig, mode: StartMode) -> Result<NbdGateway> {

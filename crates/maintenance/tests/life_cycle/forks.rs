@@ -94,12 +94,12 @@ fn stored_bytes_of_all_volumes_add_up_after_their_ancestors_are_deleted() {
 
 #[test]
 fn unreadable_manifest_of_an_unrelated_volume_stops_no_drop() {
-    for (is_refused, is_of_earlier_release) in [(false, false), (true, false), (true, true)] {
+    let cases = [3, 4].map(|it| [(false, false, it), (true, false, it), (true, true, it)]);
+    for (is_refused, is_of_earlier_release, format_version) in cases.concat() {
         Simulation::run(1, async |simulation| {
             let fixture = Fixture::start(&simulation).await;
             let host = &fixture.host;
-            // Only the drop of a snapshot of such a volume reads other manifests.
-            host.store.reset_format_version(3);
+            host.store.reset_format_version(format_version);
             let unrelated = host.create_volume("unrelated").await.id;
             let parent = create_parent(host).await;
             if is_of_earlier_release {

@@ -7,7 +7,8 @@ use rustix::time::{ClockId, clock_gettime};
 
 use super::process_exit;
 use super::thread_pools::{
-    AUXILIARY_POOL, BACKGROUND_POOL, IS_BACKGROUND_THREAD, RENEWAL_POOL, yield_processor,
+    AUXILIARY_POOL, BACKGROUND_POOL, IS_BACKGROUND_THREAD, OVERDUE_POOL, RENEWAL_POOL,
+    yield_processor,
 };
 use crate::{CpuUsage, Instant, Platform, Runtime};
 
@@ -66,6 +67,17 @@ impl Platform for SystemPlatform {
 
     fn spawn_background(&self, future: BoxFuture<'static, ()>) {
         BACKGROUND_POOL.spawn(future);
+    }
+
+    fn spawn_background_until(&self, deadline: Instant, mut future: BoxFuture<'static, ()>) {
+        if self.now() >= deadline {
+            return drop(OVERDUE_POOL.spawn(future));
+        }
+        BACKGROUND_POOL.spawn(async move {
+            if tokio::time::timeout(deadline - Self.now(), &mut future).await.is_err() {
+                OVERDUE_POOL.spawn(future);
+            }
+        });
     }
 
     fn is_background_thread(&self) -> bool {

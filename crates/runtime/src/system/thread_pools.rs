@@ -9,20 +9,27 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 /// Background threads get about a tenth of a contended core.
 const BACKGROUND_NICE_INCREMENT: i32 = 10;
+/// A server runs about this many checkpoints at once.
+const MAX_OVERDUE_THREAD_COUNT: usize = 8;
 
 pub(super) static BACKGROUND_POOL: LazyLock<Runtime> = LazyLock::new(|| {
     // A lower priority does not guarantee prompt preemption, so half of the cores stay free of it.
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    start_pool("background", core_count.div_ceil(2), BACKGROUND_NICE_INCREMENT)
+    start_pool("background", count_cores().div_ceil(2), PoolKind::Background)
+});
+
+/// Runs background work after its deadline. With as many threads as the requests have, that work
+/// gets up to half of a saturated host.
+pub(super) static OVERDUE_POOL: LazyLock<Runtime> = LazyLock::new(|| {
+    start_pool("overdue", count_cores().min(MAX_OVERDUE_THREAD_COUNT), PoolKind::Overdue)
 });
 
 pub(super) static AUXILIARY_POOL: LazyLock<Runtime> =
-    LazyLock::new(|| start_pool("auxiliary", 1, 0));
+    LazyLock::new(|| start_pool("auxiliary", 1, PoolKind::Foreground));
 
 const RENEWAL_THREAD_NAME: &str = "renewal";
 
 pub(super) static RENEWAL_POOL: LazyLock<Runtime> =
-    LazyLock::new(|| start_pool(RENEWAL_THREAD_NAME, 1, 0));
+    LazyLock::new(|| start_pool(RENEWAL_THREAD_NAME, 1, PoolKind::Foreground));
 
 /// Returns whether the caller runs on the thread of [`crate::Runtime::spawn_renewal`].
 pub fn is_renewal_thread() -> bool {
@@ -39,14 +46,28 @@ thread_local! {
     static NEXT_YIELD_TIME: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
-fn start_pool(name: &str, thread_count: usize, nice_increment: i32) -> Runtime {
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PoolKind {
+    Foreground,
+    Background,
+    Overdue,
+}
+
+fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+fn start_pool(name: &str, thread_count: usize, kind: PoolKind) -> Runtime {
     Builder::new_multi_thread()
         .worker_threads(thread_count)
         .thread_name(name)
         .on_thread_start(move || {
-            // On Linux this applies to the calling thread. A failure costs only latency.
-            _ = rustix::process::nice(nice_increment);
-            IS_BACKGROUND_THREAD.set(nice_increment > 0);
+            if kind == PoolKind::Background {
+                // On Linux this applies to the calling thread. A blocking thread also inherits the
+                // increment of the worker that starts it. A failure costs only latency.
+                _ = rustix::process::nice(BACKGROUND_NICE_INCREMENT);
+            }
+            IS_BACKGROUND_THREAD.set(kind != PoolKind::Foreground);
             NEXT_YIELD_TIME.set(Some(Instant::now()));
         })
         .enable_all()
@@ -59,8 +80,8 @@ fn start_pool(name: &str, thread_count: usize, nice_increment: i32) -> Runtime {
 pub async fn reserve_threads() {
     /// tokio ends a blocking thread after 10 s without a task.
     const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
-    let pools =
-        [&BACKGROUND_POOL, &AUXILIARY_POOL, &RENEWAL_POOL].map(|pool| pool.handle().clone());
+    let pools = [&BACKGROUND_POOL, &OVERDUE_POOL, &AUXILIARY_POOL, &RENEWAL_POOL]
+        .map(|pool| pool.handle().clone());
     for pool in pools.into_iter().chain([Handle::current()]) {
         pool.spawn_blocking(|| ()).await.ok();
         pool.spawn(async {
@@ -102,6 +123,28 @@ mod tests {
         assert!(runtime.spawn_background(is_background()).await);
         assert!(!runtime.spawn_auxiliary(is_background()).await);
         assert!(!runtime.spawn(is_background()).await);
+    }
+
+    #[tokio::test]
+    async fn background_task_continues_at_normal_priority_after_its_deadline() {
+        reserve_threads().await;
+        let runtime = crate::system::create_runtime();
+        let get_nice_value = || rustix::process::getpriority_process(None).unwrap();
+        let normal_nice_value = get_nice_value();
+        for delay in [Duration::ZERO, Duration::from_millis(50)] {
+            let task = runtime.spawn_background_until(runtime.now() + delay, async move {
+                while std::thread::current().name() != Some("overdue") {
+                    tokio::task::yield_now().await;
+                }
+                tokio::task::spawn_blocking(get_nice_value).await.unwrap()
+            });
+            let nice_value = runtime.timeout(Duration::from_secs(60), task).await.unwrap();
+            assert_eq!(nice_value, normal_nice_value);
+        }
+        let get_thread_name = async { std::thread::current().name().map(str::to_owned) };
+        let deadline = runtime.now() + Duration::from_secs(3600);
+        let thread_name = runtime.spawn_background_until(deadline, get_thread_name).await;
+        assert_eq!(thread_name.as_deref(), Some("background"));
     }
 
     #[tokio::test]

@@ -277,7 +277,8 @@ impl ClientService {
     ) -> Result<OpenContent, ApiError> {
         if let Some(snapshot) = snapshot {
             let snapshot = find_snapshot(manifest, snapshot)?;
-            let reader = SnapshotReader::new(self.node.object_cache.clone(), manifest.id, snapshot);
+            let reader =
+                SnapshotReader::open_snapshot(&self.node.object_cache, manifest, snapshot).await?;
             let backend = LocalBackend::open_snapshot(&self.context, reader, origin);
             return Ok(OpenContent {
                 info: ExportInfo::new(snapshot.size_bytes, true),

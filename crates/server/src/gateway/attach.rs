@@ -24,6 +24,7 @@ impl VolumeRequest for AttachVolume {
         cluster: &Cluster,
         volume: &Volume,
     ) -> Result<Self::Response, OwnerError> {
+        volume.load_key().await?;
         if let Some(attached) = find_handover_source(&cluster.node, volume, &self.0).await? {
             return Ok(Ok(attached));
         }
@@ -84,6 +85,14 @@ impl VolumeRequest for AttachVolume {
                 source: None,
             }),
             Err(VolumeError::TokenMismatch) => Err(Refusal::TokenChanged),
+            // The attach of a dead gateway has committed during this call. The caller's next attempt
+            // replaces that attachment.
+            Err(VolumeError::Attached { .. })
+                if !matches!(displacement, Displacement::AbsentGateway(_))
+                    && manifest.attachment.as_ref().is_some_and(is_dead) =>
+            {
+                Err(Refusal::TokenChanged)
+            }
             Err(VolumeError::Attached { holder }) => {
                 reject(&format!("is attached by {holder}"), "ends that attachment")
             }

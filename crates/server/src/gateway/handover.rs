@@ -24,7 +24,7 @@ pub(super) async fn find_handover_source(
         gateway_token: manifest.gateway_token,
         name_salt: request.attachment.0,
         is_single_writer: manifest.settings.is_single_writer,
-        sector_size: None,
+        sector_size: Some(manifest.sector_size),
         source,
     };
     volume.confirm_reply(Reply::ManifestLookup, Some(attached)).await

@@ -257,7 +257,7 @@ impl GatewayService {
             snapshot: snapshot.map(|snapshot| snapshot.id),
             sector_size: Some(snapshot.map_or(manifest.sector_size, |it| it.sector_size)),
             supports_handover: self.node.store.is_feature_active(Feature::Handover),
-            clean_ends: manifest.clean_ends,
+            clean_ends: manifest.clean_ends.clone(),
             servers: sample_server_addresses(&self.context.cluster, self.node.runtime.random_u64()),
         })
     }
@@ -402,12 +402,23 @@ impl GatewayService {
     }
 
     async fn route_attach_request(&self, request: AttachRequest) -> Result<Attached, Refusal> {
+        // The router repeats a failed read, and reports its error.
+        let manifest = match self.node.get_latest_engine().get_volume(request.volume) {
+            Some(_) => None,
+            None => read_manifest(&self.node.store, request.volume).await.ok(),
+        };
+        if let Some(manifest) = &manifest
+            && let Some(attached) =
+                Box::pin(self.volumes.attach_unused_volume(manifest, &request)).await
+        {
+            return Ok(attached);
+        }
         let if_ownerless = IfOwnerless::Acquire(Placement::LightlyLoaded);
         let routed = self
             .context
             .cluster
             .router
-            .call_owner(request.volume, AttachVolume(request), if_ownerless)
+            .call_known_owner(request.volume, manifest, AttachVolume(request), if_ownerless)
             .await;
         routed.map_err(convert_api_error)?.into_done()
     }

@@ -7,7 +7,7 @@ use snapdisk_blockmap::reader::SnapshotReader;
 use snapdisk_cluster::Node;
 use snapdisk_format::catalog::SnapshotLease;
 use snapdisk_format::envelope::Record;
-use snapdisk_format::manifest::{Snapshot, SnapshotKind};
+use snapdisk_format::manifest::{Manifest, Snapshot, SnapshotKind};
 use snapdisk_format::snapshot_hold::{HoldRecord, SnapshotHold};
 use snapdisk_format::{AttachmentId, Feature, SnapshotId, VolumeId};
 use snapdisk_protocol::gateway::Refusal;
@@ -56,10 +56,10 @@ pub(super) async fn open_held_snapshot(
         write_hold(node, hold, holder).await?;
     }
     let result = find_served_snapshot(store, volume, id, is_confirmed.then_some(hold)).await;
-    if result == Err(Refusal::AttachmentEnded) {
+    if matches!(result, Err(Refusal::AttachmentEnded)) {
         delete_hold(store, hold).await?;
     }
-    let reader = SnapshotReader::new(node.object_cache.clone(), volume, &result?);
+    let reader = open_reader(node, result?).await?;
     // A collector of format version 3 ignores holds.
     let needs_lease = |node: &Node| !node.store.is_feature_active(Feature::SnapshotHolds);
     if is_confirmed {
@@ -98,7 +98,15 @@ pub(super) async fn open_leased_snapshot(
     let task_node = node.clone();
     let task =
         node.runtime.spawn(async move { renew_lease(&task_node, volume, id, |_| true).await });
-    Ok((SnapshotReader::new(node.object_cache.clone(), volume, &snapshot), task))
+    Ok((open_reader(node, snapshot).await?, task))
+}
+
+async fn open_reader(
+    node: &Node,
+    (manifest, snapshot): (Manifest, Snapshot),
+) -> Result<SnapshotReader, Refusal> {
+    let reader = SnapshotReader::open_snapshot(&node.object_cache, &manifest, &snapshot).await;
+    reader.map_err(convert_store_error)
 }
 
 /// Replaces `hold` with a lease, unless another copy of the calling gateway still uses the hold's
@@ -146,7 +154,7 @@ async fn find_served_snapshot(
     volume: VolumeId,
     id: SnapshotId,
     confirmed_hold: Option<SnapshotHold>,
-) -> Result<Snapshot, Refusal> {
+) -> Result<(Manifest, Snapshot), Refusal> {
     let mut manifest = read_snapshot_source(store, volume).await;
     // The copy omits retired snapshots, so only the manifest proves that `id` is dropped.
     if manifest.as_ref().is_ok_and(|source| source.find_snapshot(id).is_none()) {
@@ -161,7 +169,8 @@ async fn find_served_snapshot(
         Some(hold) if has_hold(store, hold).await? => true,
         _ => has_lease(store, volume, id).await?,
     };
-    is_served.then(|| snapshot.clone()).ok_or(Refusal::AttachmentEnded)
+    let snapshot = is_served.then(|| snapshot.clone()).ok_or(Refusal::AttachmentEnded)?;
+    Ok((manifest.value, snapshot))
 }
 
 async fn has_hold(store: &Store, hold: SnapshotHold) -> Result<bool, Refusal> {

@@ -1,14 +1,16 @@
 //! Handlers for backups. Most make the servers send requests to the caller's location, so even a
 //! listing needs write access to the whole cluster.
 
-use axum::extract::{Path, Query, State};
-use axum::http::HeaderMap;
+use std::time::Duration;
+
+use axum::extract::{FromRequestParts, Path, Query, State};
+use axum::http::request::Parts;
 use axum::response::Response;
 use axum::{Extension, Json};
 use serde::Serialize;
 use snapdisk_api::{
     Access, ApiError, BackupList, BackupLocation, BackupReport, BackupSchedule, BackupScheduleInfo,
-    BackupVolumeInfo, CreateBackupRequest, Grant, JobEvent, OUTAGE_TIMEOUT_HEADER,
+    BackupVolumeInfo, CreateBackupRequest, ErrorCode, Grant, JobEvent, OUTAGE_TIMEOUT_HEADER,
     PruneBackupsReport, PruneBackupsRequest, RequestId, RestoreBackupReport, RestoreBackupRequest,
     VerifyBackupReport, VerifyBackupRequest,
 };
@@ -16,9 +18,10 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::attempt::parse_duration_header;
-use super::error::HttpResult;
+use super::error::{HttpError, HttpResult};
 use super::jobs::{ReportProgress, stream_job};
 use crate::Server;
+use crate::backups::BackupService;
 
 pub fn create_routes() -> OpenApiRouter<Server> {
     OpenApiRouter::new()
@@ -30,22 +33,36 @@ pub fn create_routes() -> OpenApiRouter<Server> {
         .routes(routes!(get_backup_schedule, set_backup_schedule, delete_backup_schedule))
 }
 
-/// Runs a job on the background threads, since a coordinator encodes and decodes large indexes.
-fn stream_backup_job<T, F>(
+/// An authorized request for a long call on backups.
+struct BackupJob {
     server: Server,
     grant: Grant,
-    headers: &HeaderMap,
-    start: impl FnOnce(Server, ReportProgress) -> F,
-) -> HttpResult<Response>
-where
-    T: Serialize + Send + 'static,
-    F: Future<Output = Result<T, ApiError>> + Send + 'static,
-{
-    grant.authorize_cluster(Access::Write)?;
-    let outage_timeout = parse_duration_header(headers, OUTAGE_TIMEOUT_HEADER)?;
-    Ok(stream_job(server, grant, outage_timeout, |server, report| {
-        server.cluster.node.runtime.clone().spawn_background(start(server, report))
-    }))
+    outage_timeout: Duration,
+}
+
+impl FromRequestParts<Server> for BackupJob {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, server: &Server) -> HttpResult<Self> {
+        let grant = parts.extensions.get::<Grant>().cloned();
+        let grant = grant.ok_or(ApiError::new(ErrorCode::Internal, "the request has no grant"))?;
+        grant.authorize_cluster(Access::Write)?;
+        let outage_timeout = parse_duration_header(&parts.headers, OUTAGE_TIMEOUT_HEADER)?;
+        Ok(Self { server: server.clone(), grant, outage_timeout })
+    }
+}
+
+impl BackupJob {
+    /// Runs the job on the background threads, since a coordinator encodes and decodes large indexes.
+    fn stream_events<T, F>(self, start: impl FnOnce(BackupService, ReportProgress) -> F) -> Response
+    where
+        T: Serialize + Send + 'static,
+        F: Future<Output = Result<T, ApiError>> + Send + 'static,
+    {
+        stream_job(self.server, self.grant, self.outage_timeout, |server, report| {
+            server.cluster.node.runtime.spawn_background(start(server.backups.clone(), report))
+        })
+    }
 }
 
 /// Back up volumes to another bucket
@@ -54,14 +71,12 @@ where
 #[utoipa::path(post, path = "/v1/backups",
     responses((status = 200, body = JobEvent<BackupReport>, content_type = "application/x-ndjson")))]
 async fn create_backup(
-    State(server): State<Server>,
-    Extension(grant): Extension<Grant>,
+    job: BackupJob,
     Extension(request_id): Extension<RequestId>,
-    headers: HeaderMap,
     Json(request): Json<CreateBackupRequest>,
-) -> HttpResult<Response> {
-    stream_backup_job(server, grant, &headers, move |server, report| async move {
-        server.backups.create_backup(request_id, request, &report).await
+) -> Response {
+    job.stream_events(async move |backups, report| {
+        backups.create_backup(request_id, request, &report).await
     })
 }
 
@@ -92,15 +107,8 @@ async fn list_backup_volumes(
 /// Read a backup, and verify every checksum
 #[utoipa::path(post, path = "/v1/backups/verify",
     responses((status = 200, body = JobEvent<VerifyBackupReport>, content_type = "application/x-ndjson")))]
-async fn verify_backup(
-    State(server): State<Server>,
-    Extension(grant): Extension<Grant>,
-    headers: HeaderMap,
-    Json(request): Json<VerifyBackupRequest>,
-) -> HttpResult<Response> {
-    stream_backup_job(server, grant, &headers, |server, report| async move {
-        server.backups.verify_backup(request, &report).await
-    })
+async fn verify_backup(job: BackupJob, Json(request): Json<VerifyBackupRequest>) -> Response {
+    job.stream_events(async move |backups, report| backups.verify_backup(request, &report).await)
 }
 
 /// Create volumes from a backup
@@ -108,29 +116,15 @@ async fn verify_backup(
 /// It never replaces a volume, and a repetition skips the volumes that it has restored.
 #[utoipa::path(post, path = "/v1/backups/restore",
     responses((status = 200, body = JobEvent<RestoreBackupReport>, content_type = "application/x-ndjson")))]
-async fn restore_backup(
-    State(server): State<Server>,
-    Extension(grant): Extension<Grant>,
-    headers: HeaderMap,
-    Json(request): Json<RestoreBackupRequest>,
-) -> HttpResult<Response> {
-    stream_backup_job(server, grant, &headers, |server, report| async move {
-        server.backups.restore_backup(request, &report).await
-    })
+async fn restore_backup(job: BackupJob, Json(request): Json<RestoreBackupRequest>) -> Response {
+    job.stream_events(async move |backups, report| backups.restore_backup(request, &report).await)
 }
 
 /// Remove backups, and delete the objects that no other backup needs
 #[utoipa::path(post, path = "/v1/backups/prune",
     responses((status = 200, body = JobEvent<PruneBackupsReport>, content_type = "application/x-ndjson")))]
-async fn prune_backups(
-    State(server): State<Server>,
-    Extension(grant): Extension<Grant>,
-    headers: HeaderMap,
-    Json(request): Json<PruneBackupsRequest>,
-) -> HttpResult<Response> {
-    stream_backup_job(server, grant, &headers, |server, _| async move {
-        server.backups.prune_backups(request).await
-    })
+async fn prune_backups(job: BackupJob, Json(request): Json<PruneBackupsRequest>) -> Response {
+    job.stream_events(async move |backups, _| backups.prune_backups(request).await)
 }
 
 /// Show the schedule of backups, and the time of the last backup

@@ -221,8 +221,7 @@ pub async fn register_keyless_request(
     next: Next,
 ) -> Response {
     let is_keyless = !request.headers().contains_key(IDEMPOTENCY_KEY_HEADER);
-    let _registration =
-        is_keyless.then(|| server.volumes.creator.register_keyless_request(request_id));
+    let _registration = is_keyless.then(|| server.volumes.register_keyless_request(request_id));
     next.run(request).await
 }
 

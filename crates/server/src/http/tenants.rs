@@ -3,17 +3,21 @@
 use std::sync::Arc;
 
 use axum::extract::{Path, Query, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::Response;
 use axum::{Extension, Json};
 use snapdisk_api::{
-    Access, ApiError, CreateTenantRequest, CumulativeUsage, Grant, ListVolumesRequest, Page,
-    PageRequest, RequestId, TenantInfo, UpdateTenantRequest, VolumeFilter, VolumeSummary,
+    Access, ApiError, CreateTenantRequest, CumulativeUsage, Grant, JobEvent, ListVolumesRequest,
+    OUTAGE_TIMEOUT_HEADER, Page, PageRequest, PurgeTenantReport, RequestId, RewrapKeysReport,
+    TenantInfo, UpdateTenantRequest, VolumeFilter, VolumeSummary,
 };
 use snapdisk_security::ServerCredentials;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::attempt::parse_duration_header;
 use super::error::HttpResult;
+use super::jobs::stream_job;
 use crate::Server;
 
 pub fn create_routes() -> OpenApiRouter<Server> {
@@ -21,6 +25,8 @@ pub fn create_routes() -> OpenApiRouter<Server> {
         .routes(routes!(create_tenant, list_tenants))
         .routes(routes!(get_tenant, delete_tenant))
         .routes(routes!(update_tenant))
+        .routes(routes!(purge_tenant))
+        .routes(routes!(rewrap_keys))
         .routes(routes!(list_volumes))
         .routes(routes!(list_usage))
 }
@@ -34,6 +40,7 @@ async fn create_tenant(
     Json(request): Json<CreateTenantRequest>,
 ) -> HttpResult<(StatusCode, Json<TenantInfo>)> {
     grant.authorize_cluster(Access::Write)?;
+    server.require_common_master_key().await?;
     Ok((StatusCode::CREATED, Json(server.tenants.create_tenant(request_id, request).await?)))
 }
 
@@ -88,6 +95,43 @@ async fn delete_tenant(
     grant.authorize_cluster(Access::Write)?;
     server.tenants.delete_tenant(request_id, &name).await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// Delete a tenant with all its volumes and snapshots, and destroy its keys
+///
+/// It continues an interrupted purge, and also accepts a tenant that is already deleted.
+#[utoipa::path(post, path = "/v1/tenants/{name}/purge",
+    responses((status = 200, body = JobEvent<PurgeTenantReport>, content_type = "application/x-ndjson")))]
+async fn purge_tenant(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    Extension(request_id): Extension<RequestId>,
+    Path(name): Path<String>,
+    headers: HeaderMap,
+) -> HttpResult<Response> {
+    grant.authorize_cluster(Access::Write)?;
+    let outage_timeout = parse_duration_header(&headers, OUTAGE_TIMEOUT_HEADER)?;
+    Ok(stream_job(server, grant, outage_timeout, move |server, report| async move {
+        server.purge_tenant(request_id, &name, &report).await
+    }))
+}
+
+/// Wrap the keys of all tenants with the servers' first master key alone
+#[utoipa::path(post, path = "/v1/keys/rewrap",
+    responses((status = 200, body = JobEvent<RewrapKeysReport>, content_type = "application/x-ndjson")))]
+async fn rewrap_keys(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    headers: HeaderMap,
+) -> HttpResult<Response> {
+    grant.authorize_cluster(Access::Write)?;
+    let outage_timeout = parse_duration_header(&headers, OUTAGE_TIMEOUT_HEADER)?;
+    Ok(stream_job(
+        server,
+        grant,
+        outage_timeout,
+        |server, _| async move { server.rewrap_keys().await },
+    ))
 }
 
 /// List the volumes that the credential may read

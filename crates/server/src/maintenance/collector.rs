@@ -141,12 +141,31 @@ impl BackgroundCollector {
         let slot_count = MAX_CONCURRENT_DELETED_COLLECTIONS;
         let mut tasks = VolumeTasks::new(&self.node.runtime, slot_count, COLLECTION_SLOT_TIMEOUT);
         let min_age = self.config.scan_interval / DELETION_DELAY_DIVISOR;
+        let (mut parents, mut parents_due_at) = (BTreeSet::new(), Instant::default());
         loop {
-            let entry = self.maintainer.deletions.take_deletion(min_age).await;
-            let (target, collector) = (Target::new(entry.volume, Some(entry.name)), self.clone());
-            let volume = target.volume;
-            let collect = async move { collector.collect_deleted_volume(&target).await };
-            tasks.start_task(volume, collect).await;
+            let entries = self.maintainer.deletions.take_deletions(min_age).await;
+            let collection = self.maintainer.collect_tombstones(entries).await;
+            for _ in 0..collection.collected_count {
+                self.node.runtime.record_event(&crate::events::BACKGROUND_COLLECTION_COMPLETED);
+            }
+            let now = self.node.runtime.now();
+            if parents.is_empty() {
+                parents_due_at = now + self.config.scan_interval;
+            }
+            parents.extend(collection.unpinned_parents);
+            // The collection of a parent would read the manifest of each fork that is still queued.
+            if self.maintainer.deletions.is_empty() || now >= parents_due_at {
+                for parent in std::mem::take(&mut parents) {
+                    self.enqueue_target(Target::new(parent, None), false);
+                }
+            }
+            for entry in collection.remaining_entries {
+                let (target, collector) =
+                    (Target::new(entry.volume, Some(entry.name)), self.clone());
+                let volume = target.volume;
+                let collect = async move { collector.collect_deleted_volume(&target).await };
+                tasks.start_task(volume, collect).await;
+            }
         }
     }
 

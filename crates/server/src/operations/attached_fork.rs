@@ -14,12 +14,12 @@ use snapdisk_cluster::ServerRequest;
 use snapdisk_cluster::durability::decode_durability;
 use snapdisk_format::manifest::{CommandDigest, Manifest};
 use snapdisk_format::root::Root;
-use snapdisk_format::{ExportToken, Feature, VolumeId};
+use snapdisk_format::{Feature, VolumeId};
 use snapdisk_protocol::gateway::{AttachForkRequest, Attached, Forked, Resolved};
 use snapdisk_records::Versioned;
-use snapdisk_volume::add_first_attachment;
 
 use super::VolumeOperations;
+use super::first_attach::{FirstAttachment, describe_attachment};
 use crate::grant_scope::GrantScope;
 
 /// Runs on the server that is to own the fork. The result lists no servers.
@@ -34,16 +34,9 @@ impl ServerRequest for CreateAttachedFork {
     async fn execute(self, operations: &Arc<VolumeOperations>) -> Result<Forked, ApiError> {
         let create = Box::pin(operations.create_or_find_fork(&self.0, self.1.get_tenant()));
         let manifest = GrantScope::new(&self.1, Access::Read).run_request(create).await?;
-        let is_attached = manifest.find_attachment(self.0.attachment).is_some();
         let sector_size = Some(manifest.sector_size);
-        let attached = manifest.owner.clone().filter(|_| is_attached).map(|owner| Attached {
-            owner,
-            gateway_token: manifest.gateway_token,
-            name_salt: manifest.latest_attachment.as_ref().map_or(0, |latest| latest.name_salt),
-            is_single_writer: manifest.settings.is_single_writer,
-            sector_size,
-            source: None,
-        });
+        let attached = describe_attachment(&manifest, self.0.attachment);
+        let attached = attached.map(|attached| Attached { sector_size, ..attached });
         let (volume, token) = (manifest.id, manifest.token);
         let resolved = Resolved {
             volume,
@@ -137,18 +130,10 @@ impl FirstOwner for LocalOwner<'_> {
     async fn commit_volume(
         &self,
         draft: &Versioned<Manifest>,
-        mut ready: Manifest,
+        ready: Manifest,
     ) -> Option<Manifest> {
-        let VolumeOperations { node, placer, .. } = self.operations;
-        if !placer.is_taking_class(ready.settings.durability) {
-            return None;
-        }
-        let AttachForkRequest { attachment, holder, endpoint, .. } = self.request.clone();
-        let token = ExportToken(node.runtime.random_u64());
-        add_first_attachment(&mut ready, attachment, holder, endpoint, token);
-        let volume =
-            node.get_latest_engine().acquire_new_volume(draft.clone(), ready).await.ok()?;
-        node.runtime.mark_coverage("fork_attached_in_its_creation");
-        Some(volume.get_manifest().value.clone())
+        let AttachForkRequest { attachment: id, holder, endpoint, .. } = self.request.clone();
+        let attachment = FirstAttachment { id, holder, endpoint };
+        self.operations.acquire_and_attach(draft.clone(), ready, attachment).await
     }
 }

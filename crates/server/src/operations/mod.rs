@@ -3,6 +3,7 @@
 mod attached_fork;
 mod deletion;
 mod exports;
+mod first_attach;
 mod holds;
 mod labels;
 mod loss_guard;
@@ -23,6 +24,7 @@ use snapdisk_format::VolumeId;
 use snapdisk_maintenance::Maintainer;
 
 pub(crate) use self::attached_fork::CreateAttachedFork;
+pub(crate) use self::first_attach::AcquireAndAttach;
 use crate::edit_router::EditRouter;
 use crate::maintenance::ChangeSender;
 
@@ -43,6 +45,11 @@ pub struct VolumeOperations {
 }
 
 impl VolumeOperations {
+    /// States that no client can repeat `request_id`, until the result is dropped.
+    pub fn register_keyless_request(&self, request_id: RequestId) -> impl Sized {
+        self.creator.register_keyless_request(request_id)
+    }
+
     pub(crate) fn new(
         cluster: &Cluster,
         edit_router: EditRouter,

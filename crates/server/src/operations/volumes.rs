@@ -254,6 +254,7 @@ impl VolumeOperations {
             name: manifest.name.clone(),
             id: manifest.id.to_string(),
             tenant: manifest.tenant.clone(),
+            is_encrypted: manifest.key_id.is_some(),
             labels: catalog::get_label_values(manifest),
             size_bytes: result.size_bytes,
             sector_size_bytes: result.sector_size.get_size().map(SectorSize::get_bytes),

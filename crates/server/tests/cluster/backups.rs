@@ -1,6 +1,7 @@
 //! Backups in another bucket.
 
-mod fixture;
+pub mod fixture;
+mod lost_catalog;
 
 use std::time::Duration;
 
@@ -390,6 +391,44 @@ fn draft_of_a_killed_restore_is_collected_and_a_repetition_completes_it() {
         cluster.collect_and_check().await;
         assert!(cluster.objects.get_stored_bytes() < FULL_BYTES * 5 / 4);
         assert!(cluster.has_content("a", &content).await);
+    });
+}
+
+#[test]
+fn repetition_of_a_killed_restore_deletes_its_temporary_volumes() {
+    run_configured_cluster(1, shrink_sizes, async |cluster| {
+        let content = create_full_volume(cluster, "template").await;
+        for name in ["first", "second"] {
+            cluster.add_fork("template", None, name).await;
+        }
+        cluster.remove_volume("template").await;
+        cluster.back_up_all().await;
+        for name in ["first", "second"] {
+            cluster.remove_volume(name).await;
+        }
+        let request = RestoreBackupRequest { location: get_location(), ..Default::default() };
+        let server = cluster.nodes[0].server.clone();
+        // The request stalls once it has restored the temporary volume and both forks.
+        let process = cluster.nodes[0].process.clone();
+        let pause_at_end = move |progress: snapdisk_api::Progress| {
+            if progress.completed_volume_count == 3 {
+                process.pause();
+            }
+        };
+        let call = async move { server.backups.restore_backup(request, &pause_at_end).await };
+        let _task = cluster.nodes[0].process.get_runtime().spawn(call);
+        cluster.sleep(30.0).await;
+        cluster.kill_node(0);
+        cluster.nodes[0] = cluster.start_node(0).await;
+        let count_volumes = async || {
+            let call = async |it: Server| it.lister.list_volumes(Default::default()).await.unwrap();
+            cluster.nodes[0].call(call).await.items.len()
+        };
+        assert_eq!(count_volumes().await, 3);
+        let report = cluster.request_restore(Default::default()).await.unwrap();
+        assert_eq!((report.existing_volume_count, count_volumes().await), (2, 2));
+        cluster.collect_and_check().await;
+        assert!(cluster.has_content("second", &content).await);
     });
 }
 

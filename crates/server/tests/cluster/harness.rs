@@ -51,7 +51,8 @@ pub struct Cluster {
     pub shards: Vec<Arc<FaultyStore>>,
     pub store: Store,
     pub backup_bucket: Arc<BackupBucket>,
-    configure: fn(&mut ServerConfig),
+    /// Applies to the servers that start from now on.
+    pub configure: fn(&mut ServerConfig),
     confirmation: ConfirmationMode,
     /// Applies to the servers that start from now on.
     pub wall_clock_error_seconds: i64,

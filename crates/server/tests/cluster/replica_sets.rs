@@ -29,7 +29,7 @@ fn get_replication(cluster: &Cluster, index: usize) -> ServerReplication {
     cluster.nodes[index].server.get_statistics().replication
 }
 
-async fn set_durability(
+pub async fn set_durability(
     cluster: &Cluster,
     request_id: u64,
     name: &str,

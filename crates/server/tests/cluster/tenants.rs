@@ -144,6 +144,19 @@ fn concurrent_creations_fill_the_quota_exactly() {
 }
 
 #[test]
+fn refusal_names_the_imports_that_use_the_quota() {
+    run_cluster(1, async |cluster| {
+        cluster.create_tenant(0, MIB).await;
+        cluster.expect_change("a.snapdisk-incomplete-import", Change::Create(MIB)).await;
+        for (size_bytes, is_hint_expected) in [(MIB, true), (2 * MIB, false)] {
+            let name = "b.snapdisk-incomplete-import";
+            let error = cluster.send_change(0, name, Change::Create(size_bytes)).await.unwrap_err();
+            assert_eq!(error.message.contains("interrupted imports"), is_hint_expected, "{error}");
+        }
+    });
+}
+
+#[test]
 fn size_quota_refuses_each_kind_of_growth_and_no_write() {
     run_cluster(2, async |cluster| {
         cluster.create_tenant(0, 4 * MIB).await;

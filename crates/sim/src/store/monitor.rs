@@ -1,6 +1,7 @@
 //! The one object store of a simulation, which checks each change as it is applied.
 
 mod backup;
+mod encryption;
 mod tenants;
 
 use std::collections::btree_map::Entry;
@@ -32,7 +33,7 @@ use snapdisk_store::{
 
 use super::invariants::{ManifestRecord, StoreState};
 use super::loss_age::LossAge;
-use crate::server_settings::check_retention;
+use crate::server_settings::{check_retention, create_master_keys};
 
 /// Reports whether a running server holds the lease of a log, by its own clock.
 type LeaseProbe = Box<dyn Fn(LogId) -> bool + Send + Sync>;
@@ -57,13 +58,14 @@ impl MonitoredStore {
         let runtime = simulation.get_runtime();
         let memory = Arc::new(MemoryStore::with_page_size(list_page_size));
         let store = Store::new(runtime.clone(), memory.clone(), StoreConfig::default());
+        let cache_config =
+            ObjectCacheConfig { master_keys: create_master_keys(), ..Default::default() };
         Arc::new(Self {
             find_running_time: OnceLock::new(),
             is_lease_held: OnceLock::new(),
             cluster_schedule: OnceLock::new(),
             simulation: simulation.clone(),
-            object_cache: ObjectCache::open(runtime, store, ObjectCacheConfig::default(), None)
-                .await,
+            object_cache: ObjectCache::open(runtime, store, cache_config, None).await,
             memory,
             state: Mutex::default(),
             segments_by_root: tokio::sync::Mutex::default(),
@@ -278,7 +280,8 @@ impl MonitoredStore {
     /// Compaction may give a snapshot a new root, but only one with the same content.
     async fn check_replaced_roots(&self, manifest: &Manifest) {
         let read_snapshot = async |snapshot: &Snapshot| {
-            let reader = SnapshotReader::new(self.object_cache.clone(), manifest.id, snapshot);
+            let object_cache = self.object_cache.assign_key(manifest);
+            let reader = SnapshotReader::new(object_cache, manifest.id, snapshot);
             let result = reader.read(0, snapshot.size_bytes as u32).await;
             result.unwrap_or_else(|error| panic!("{snapshot:?} is unreadable: {error}"))
         };
@@ -301,12 +304,14 @@ impl MonitoredStore {
         segments_by_root: &mut BTreeMap<Location, BTreeSet<SegmentId>>,
     ) {
         self.count_early_acquisition(&manifest);
+        self.check_volume_key(&manifest).await;
         let mut segments = BTreeSet::new();
         let snapshot_roots = manifest.snapshots.iter().map(|snapshot| &snapshot.root);
         for root in snapshot_roots.chain([&manifest.root]) {
             let Some(page) = root.page else { continue };
             if let Entry::Vacant(entry) = segments_by_root.entry(page) {
                 entry.insert(self.find_segments(root).await);
+                self.check_encrypted_root(&manifest, root).await;
             }
             segments.extend(&segments_by_root[&page]);
         }

@@ -192,6 +192,7 @@ impl Workload {
                 name: name.clone(),
                 size_bytes,
                 durability,
+                tenant: self.find_encrypted_tenant(),
                 ..Default::default()
             };
             async move { server.volumes.create_volume(id, request).await }

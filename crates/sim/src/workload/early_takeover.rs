@@ -86,6 +86,7 @@ impl Workload {
             name: name.clone(),
             size_bytes: VOLUME_BYTES.into(),
             durability: Some(self.draw_durability()),
+            tenant: self.find_encrypted_tenant(),
             ..Default::default()
         };
         let creation = self.cluster.call_api(|server| {

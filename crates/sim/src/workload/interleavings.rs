@@ -11,6 +11,7 @@ mod peer_sets;
 mod shutdown;
 mod single_writer;
 mod snapshot_holds;
+mod stale_owners;
 mod wrong_bodies;
 
 use std::time::Duration;
@@ -94,6 +95,8 @@ pub enum Interleaving {
     ClonedGateway,
     Handover,
     CollectionDuringAttach,
+    StaleOwner,
+    DisabledWriteCache,
 }
 
 impl Interleaving {
@@ -115,7 +118,7 @@ impl Interleaving {
         Self::LostReplayedEntry,
     ];
     /// These cost more time, and leave no damage, so they come first.
-    const RARE: [Self; 23] = [
+    const RARE: [Self; 25] = [
         Self::DuplicateAfterLostName,
         Self::FullGatewayMemory,
         Self::DetachBeforeReplay,
@@ -128,6 +131,8 @@ impl Interleaving {
         Self::DuplicateDrain,
         Self::StoppedClock,
         Self::PeerSetPause,
+        Self::StaleOwner,
+        Self::DisabledWriteCache,
         Self::LateRenewal,
         Self::CollectionBeforePin,
         Self::EffectDuringRefusal,
@@ -208,7 +213,10 @@ impl Workload {
             Interleaving::LostLastEntry => round.lose_last_entry().await,
             Interleaving::LostReplayedEntry => round.lose_replayed_entry().await,
             Interleaving::LostPinAndCopy => round.collect_without_both_pins().await,
-            Interleaving::LostIdleManifest => round.lose_idle_manifest().await,
+            Interleaving::LostIdleManifest => {
+                round.lose_idle_manifest().await?;
+                round.delete_without_manifest().await
+            }
             Interleaving::DuplicateAfterLostName => round.repeat_deletion_after_lost_name().await,
             Interleaving::DuplicateDrain => round.repeat_drain_after_restart().await,
             Interleaving::WrongBodies => round.recover_with_wrong_bodies().await,
@@ -218,6 +226,8 @@ impl Workload {
             Interleaving::RevertedState => round.revert_state_and_lose_entry().await,
             Interleaving::StoppedClock => round.read_after_clock_stop().await,
             Interleaving::PeerSetPause => round.read_after_peer_set_pause().await,
+            Interleaving::StaleOwner => round.run_stale_owner_round().await,
+            Interleaving::DisabledWriteCache => round.write_with_disabled_cache().await,
             Interleaving::LateRenewal => round.delay_last_renewal().await,
             Interleaving::CollectionBeforePin => round.collect_before_pin().await,
             Interleaving::EffectDuringRefusal => round.apply_request_during_refusal().await,

@@ -2,9 +2,12 @@
 //!
 //! It counts round trips to the store and includes no interval of a background task. So a request
 //! that waits for a timer, because a wake-up was lost, exceeds it in the seeds with a fast store.
-//! The exception is a gateway's wait for the close of a silent connection, which `docs/nbd.md` states.
+//! The exceptions are the waits that `docs/nbd.md` states: a gateway's for the close of a silent
+//! connection, and a server's for the older requests of another connection. Both are measured.
 
 use std::time::Duration;
+
+use snapdisk_workload::BLOCK_BYTES;
 
 use super::Workload;
 use super::operations::MAX_QUEUE_DEPTH;
@@ -19,35 +22,50 @@ const GATEWAY_CLOSE_DELAY: Duration = Duration::from_millis(100);
 const MAX_CLOSE_WAIT_COUNT: u32 = MAX_QUEUE_DEPTH as u32;
 /// Marks the end of a wait for a close.
 pub(super) const CLOSE_WAIT_EVENT: &str = "gateway_close_awaited";
+/// The documented limit of a write's wait for older requests.
+const MAX_ORDER_WAIT: Duration = Duration::from_millis(1200);
+const ORDER_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// Marks the start of each [`ORDER_POLL_INTERVAL`] of that wait.
+pub(super) const ORDER_WAIT_EVENT: &str = "write_waited_for_older_requests";
+/// A checkpoint stores a segment, the manifest and its version record in sequence.
+const CHECKPOINT_ROUND_TRIP_COUNT: u32 = 3;
 
 impl Workload {
     pub(super) async fn limit_latency<T>(
         &self,
         reply: impl Future<Output = T>,
         gateway_host: Option<&str>,
+        queued_count: usize,
     ) -> T {
         match self.config.is_fault_free {
-            true => self.check_client_latency(reply, gateway_host).await,
+            true => self.check_client_latency(reply, gateway_host, queued_count).await,
             false => reply.await,
         }
     }
 
     pub(super) async fn check_latency<T>(&self, reply: impl Future<Output = T>) -> T {
-        self.check_client_latency(reply, None).await
+        self.check_client_latency(reply, None, 0).await
     }
 
     async fn check_client_latency<T>(
         &self,
         reply: impl Future<Output = T>,
         gateway_host: Option<&str>,
+        queued_count: usize,
     ) -> T {
         let count_moves = || self.cluster.simulation.get_event_count("volume_moved") as u32;
         let (sent_at, initial_move_count) = (self.runtime.now(), count_moves());
         let output = reply.await;
         let latency = self.runtime.now() - sent_at;
         // A request starts again on each new owner, which has a cold cache.
-        let limit = self.compute_latency_limit(1 + count_moves() - initial_move_count)
-            + gateway_host.map_or(Duration::ZERO, |host| self.measure_close_waits(host, latency));
+        let mut limit = self.compute_latency_limit(1 + count_moves() - initial_move_count);
+        if latency > limit {
+            limit += self.compute_queue_time(queued_count);
+            limit += match gateway_host {
+                Some(host) => self.measure_close_waits(host, latency),
+                None => self.measure_order_waits(latency),
+            };
+        }
         assert!(
             latency <= limit,
             "a request took {latency:?} without a fault; the limit is {limit:?}"
@@ -56,25 +74,61 @@ impl Workload {
     }
 
     /// Returns the part of the last `duration` in which the gateway on `host` waited for a close.
-    /// Concurrent waits count once.
     fn measure_close_waits(&self, host: &str, duration: Duration) -> Duration {
-        let simulation = &self.cluster.simulation;
-        let mut counted_until = simulation.get_time().saturating_sub(duration);
+        let ends = self.cluster.simulation.list_event_times(CLOSE_WAIT_EVENT, host);
+        self.measure_waits(ends, GATEWAY_CLOSE_DELAY, duration)
+            .min(GATEWAY_CLOSE_DELAY * MAX_CLOSE_WAIT_COUNT)
+    }
+
+    /// Returns the longest part of the last `duration` in which one server's writes waited for older requests.
+    fn measure_order_waits(&self, duration: Duration) -> Duration {
+        let waits = self.cluster.nodes.iter().map(|node| {
+            let starts = self.cluster.simulation.list_event_times(ORDER_WAIT_EVENT, &node.name);
+            self.measure_waits(starts, ORDER_POLL_INTERVAL, duration)
+        });
+        waits.max().unwrap_or_default().min(MAX_ORDER_WAIT)
+    }
+
+    /// Sums the waits of `wait_duration` at `times` within the last `duration`. Concurrent waits count once.
+    fn measure_waits(
+        &self,
+        times: Vec<Duration>,
+        wait_duration: Duration,
+        duration: Duration,
+    ) -> Duration {
+        let mut counted_until = self.cluster.simulation.get_time().saturating_sub(duration);
         let mut total = Duration::ZERO;
-        for end in simulation.list_event_times(CLOSE_WAIT_EVENT, host) {
-            total += end.saturating_sub(counted_until).min(GATEWAY_CLOSE_DELAY);
-            counted_until = counted_until.max(end);
+        for time in times {
+            total += time.saturating_sub(counted_until).min(wait_duration);
+            counted_until = counted_until.max(time);
         }
-        total.min(GATEWAY_CLOSE_DELAY * MAX_CLOSE_WAIT_COUNT)
+        total
+    }
+
+    /// If the write buffer cannot hold one request of each volume, each of the `queued_count` earlier
+    /// requests of a volume can wait for a checkpoint of every volume.
+    fn compute_queue_time(&self, queued_count: usize) -> Duration {
+        let volume_count = self.config.max_volume_count;
+        let needed_bytes = volume_count as u64 * self.config.max_request_block_count * BLOCK_BYTES;
+        if self.cluster.config.server.engine.write_buffer_bytes >= needed_bytes {
+            return Duration::ZERO;
+        }
+        self.compute_round_trip()
+            * CHECKPOINT_ROUND_TRIP_COUNT
+            * (queued_count * volume_count) as u32
+    }
+
+    fn compute_round_trip(&self) -> Duration {
+        let config = &self.cluster.config;
+        config.store.latency
+            + config.store.jitter
+            + *config.network.latency.end()
+            + config.server.engine.log_entry_interval
     }
 
     fn compute_latency_limit(&self, attempt_count: u32) -> Duration {
-        let config = &self.cluster.config;
-        let round_trip = config.store.latency
-            + config.store.jitter
-            + *config.network.latency.end()
-            + config.server.engine.log_entry_interval;
-        let has_errors = config.store.applied_error_probability > 0.0;
-        round_trip * MAX_ROUND_TRIP_COUNT * attempt_count + MAX_RETRY_DELAY * u32::from(has_errors)
+        let has_errors = self.cluster.config.store.applied_error_probability > 0.0;
+        self.compute_round_trip() * MAX_ROUND_TRIP_COUNT * attempt_count
+            + MAX_RETRY_DELAY * u32::from(has_errors)
     }
 }

@@ -8,6 +8,7 @@ mod capture;
 mod client_partition;
 mod damage;
 mod early_takeover;
+mod encryption;
 mod gateway;
 mod interleavings;
 mod latency;
@@ -114,6 +115,7 @@ impl Workload {
     /// Returns once the first volume exists.
     pub async fn start(cluster: Arc<Cluster>, config: WorkloadConfig) -> Arc<Self> {
         cluster.simulation.record_event_times(latency::CLOSE_WAIT_EVENT);
+        cluster.simulation.record_event_times(latency::ORDER_WAIT_EVENT);
         let random = cluster.simulation.create_random();
         let workload = Arc::new(Self {
             checker: Checker::new(random.draw_u64(), config.pattern),
@@ -125,6 +127,7 @@ impl Workload {
             config,
         });
         workload.checker.set_loss_allowed(!workload.config.is_fault_free);
+        workload.create_encrypted_tenant().await;
         workload.create_volume().await;
         if workload.random.draw_bool(0.5) {
             workload.spawn_task(workload.clone().start_reconnecting_clients());

@@ -28,6 +28,8 @@ pub struct VolumeModel {
     pub forced_detaches: Disruptions,
     /// While this is active, the volume's clients disconnect so that a restore can succeed.
     pub idle_requests: Disruptions,
+    /// Each unanswered NBD request holds a clone, so the strong count exceeds their number by one.
+    pub pending_requests: Arc<()>,
 }
 
 pub struct SnapshotModel {
@@ -62,6 +64,7 @@ impl VolumeModel {
             attachments: Disruptions::default(),
             forced_detaches: Disruptions::default(),
             idle_requests: Disruptions::default(),
+            pending_requests: Arc::default(),
         }
     }
 

@@ -1,5 +1,6 @@
 //! The requests of one NBD connection.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -132,9 +133,14 @@ impl Workload {
                     }
                     unanswered.push((number, request));
                     let reply = self.send_request(client, request);
-                    let reply = self.await_client_reply(reply, load.request_timeout, load.gateway_host);
+                    let queued_count = Arc::strong_count(&load.volume.pending_requests) - 1;
+                    let pending_request = load.volume.pending_requests.clone();
+                    let reply = self.await_client_reply(reply, load.request_timeout, load.gateway_host, queued_count);
                     let is_refusable = is_plain && request.operation.is_modification();
-                    replies.push(async move { (number, is_refusable, reply.await) });
+                    replies.push(async move {
+                        let _pending_request = pending_request;
+                        (number, is_refusable, reply.await)
+                    });
                     next_send_time = self.runtime.now() + self.draw_request_gap();
                 }
             }
@@ -156,7 +162,7 @@ impl Workload {
         reply: PendingOperation,
         timeout: Duration,
     ) -> impl Future<Output = Result<(), Failure>> {
-        self.await_client_reply(reply, timeout, None)
+        self.await_client_reply(reply, timeout, None, 0)
     }
 
     fn await_client_reply(
@@ -164,10 +170,14 @@ impl Workload {
         reply: PendingOperation,
         timeout: Duration,
         gateway_host: Option<&str>,
+        queued_count: usize,
     ) -> impl Future<Output = Result<(), Failure>> {
         let stage = self.get_stage();
         async move {
-            match self.limit_latency(self.runtime.timeout(timeout, reply), gateway_host).await {
+            match self
+                .limit_latency(self.runtime.timeout(timeout, reply), gateway_host, queued_count)
+                .await
+            {
                 Ok(Ok(())) => {
                     self.runtime.mark_coverage("total_operations");
                     Ok(())

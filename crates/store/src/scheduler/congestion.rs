@@ -20,6 +20,9 @@ const DELAY_FACTOR: u32 = 2;
 const MIN_DELAY: Duration = Duration::from_millis(50);
 /// A long tail stays below this share of delayed writes.
 const MAX_DELAYED_SHARE: f64 = 0.15;
+/// In a recovery, clients' reads yield to commits until they wait this many times as long as a write
+/// of a log takes. The delay of the commits may have another cause, such as a slow machine.
+const MAX_READ_WAIT_FACTOR: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct CongestionMonitor {
@@ -31,6 +34,9 @@ pub(super) struct CongestionMonitor {
     /// Of the small writes of logs outside a recovery.
     usual_latency: Duration,
     usual_sample_count: u32,
+    /// Of the small writes of logs in a recovery.
+    recovery_latency: Duration,
+    recovery_start: Instant,
     recovery_end: Instant,
     has_recovery_delayed_commits: bool,
 }
@@ -38,7 +44,8 @@ pub(super) struct CongestionMonitor {
 impl CongestionMonitor {
     /// Follows each write of a log that meets an open circuit breaker.
     pub fn start_recovery(&mut self, now: Instant) {
-        self.recovery_end = now + RECOVERY_DURATION;
+        (self.recovery_start, self.recovery_end) = (now, now + RECOVERY_DURATION);
+        self.recovery_latency = self.usual_latency;
         (self.delayed_share, self.has_recovery_delayed_commits) = (0.0, false);
     }
 
@@ -54,6 +61,11 @@ impl CongestionMonitor {
     /// Returns whether the backlog of a recent outage has exceeded the shard's capacity.
     pub fn is_recovery_saturated(&self, now: Instant) -> bool {
         self.has_recovery_delayed_commits && now < self.recovery_end
+    }
+
+    /// Returns whether a client's read that has waited since `arrival` must no longer yield to commits.
+    pub fn is_read_overdue(&self, now: Instant, arrival: Instant) -> bool {
+        now - arrival.max(self.recovery_start) > self.recovery_latency * MAX_READ_WAIT_FACTOR
     }
 
     /// Returns whether `attempt` shows that the backlog of an outage delays the commits.
@@ -73,6 +85,8 @@ impl CongestionMonitor {
             self.usual_sample_count = count;
             return false;
         }
+        self.recovery_latency =
+            self.recovery_latency.mul_f64(1.0 - SAMPLE_WEIGHT) + duration.mul_f64(SAMPLE_WEIGHT);
         add_sample(&mut self.delayed_share, duration > max_latency);
         let is_delayed = duration > max_latency && self.delayed_share > MAX_DELAYED_SHARE;
         self.has_recovery_delayed_commits |= is_delayed;

@@ -5,7 +5,8 @@
 //!   first.
 //! - **Circuit breakers.** While the shard serves no read, or no write, only a few probes are retried.
 //! - **Slow start.** An open breaker lowers the limits, which then grow by half with each round trip.
-//!   Once the backlog delays commits, they fall again, and grow ten times more slowly.
+//!   Once the backlog delays commits, they fall again, and grow ten times more slowly. That of
+//!   clients' reads does so only while those wait for at most a few times as long as the commits.
 
 mod circuit_breaker;
 mod congestion;
@@ -121,7 +122,7 @@ impl ShardScheduler {
                 priority,
                 ticket: queue.create_ticket(),
             });
-            let admission = queue.insert(permit.ticket);
+            let admission = queue.insert(permit.ticket, self.runtime.now());
             queue.admit_waiters();
             (permit, admission)
         };
@@ -185,6 +186,8 @@ impl ShardScheduler {
             let is_overloaded = monitor.is_overloaded_for(queue_priority);
             let is_own_success = queue_priority == priority && failure.is_none();
             let yields_to_commits = queue_priority >= Priority::ClientRead;
+            let is_overdue = queue_priority == Priority::ClientRead
+                && queue.get_first_arrival().is_some_and(|it| monitor.is_read_overdue(now, it));
             if queue_priority <= Priority::Commit {
                 // The log's pacing bounds these, so on a slow store a limit would only add queueing.
                 if is_own_success {
@@ -197,13 +200,14 @@ impl ShardScheduler {
                 let max_limit =
                     if is_log_write && yields_to_commits { SLOW_START_LIMIT } else { range.min };
                 queue.cap_limit(range.min.min(max_limit));
-            } else if yields_to_commits && is_commit_delayed {
+            } else if yields_to_commits && is_commit_delayed && !is_overdue {
                 queue.lower_limit(LIMIT_STEP, range.overload_min);
             } else if is_congested && attempt.is_failed_or_slow() && queue_priority >= priority {
                 let min_limit = if is_overloaded { range.overload_min } else { range.min };
                 queue.lower_limit(LIMIT_STEP, min_limit);
             } else if is_own_success && !is_congested {
-                let is_saturated = yields_to_commits && monitor.is_recovery_saturated(now);
+                let is_saturated =
+                    yields_to_commits && !is_overdue && monitor.is_recovery_saturated(now);
                 queue.raise_limit(if is_saturated { SATURATED_GROWTH_STEP } else { LIMIT_STEP });
             }
             // On a store that stays slow, no increase would restore the usual minimum.

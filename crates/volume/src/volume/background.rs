@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use snapdisk_blockmap::map::{Relocation, prefetch_upper_pages};
 use snapdisk_format::keys::get_manifest_key;
-use snapdisk_format::{EntryNumber, LogId};
+use snapdisk_format::{EntryNumber, Epoch, LogId};
 use snapdisk_log::lease::Fenced;
 use snapdisk_runtime::Instant;
 
@@ -35,7 +35,10 @@ impl Volume {
         let volume = self.clone();
         self.spawn_until_ended(async move {
             let root = volume.get_manifest().root.clone();
-            volume.0.reader.prefetch_working_set(&root).await;
+            match volume.0.epoch {
+                Epoch(1) => volume.0.reader.prefetch_inherited_working_set(&root).await,
+                _ => volume.0.reader.prefetch_working_set(&root).await,
+            }
         });
         let volume = self.clone();
         self.spawn_until_ended(async move {
@@ -135,11 +138,13 @@ impl Volume {
                 return;
             }
             // A checkpoint that a flush waits for is not background work.
+            let queued_at = runtime.now();
             let slot = match config.commit_mode {
                 CommitMode::SharedLog => Some(background_checkpoint_slots.acquire().await),
                 CommitMode::CheckpointPerFlush => None,
             };
-            let mut checkpoint = pin!(self.run_serialized(Self::checkpoint_or_spill));
+            let mut checkpoint =
+                pin!(self.run_serialized(move |it| it.checkpoint_or_spill(queued_at)));
             let result = runtime.timeout(CHECKPOINT_SLOT_TIMEOUT, &mut checkpoint).await;
             drop(slot);
             let result = match result {
@@ -178,7 +183,8 @@ impl Volume {
         if self.get_status().dirty_block_count <= MAX_PAUSED_BLOCK_COUNT {
             return Ok(());
         }
-        self.run_serialized(Self::checkpoint_or_spill).await
+        let queued_at = self.0.context.runtime.now();
+        self.run_serialized(move |volume| volume.checkpoint_or_spill(queued_at)).await
     }
 
     /// Like [`Self::prepare_checkpoint`], for one volume at a time. A job reaches all volumes at once,
@@ -250,14 +256,15 @@ impl Volume {
     }
 
     /// Returns the checkpoint's error even if the spill succeeds.
-    async fn checkpoint_or_spill(self) -> Result<(), VolumeError> {
+    async fn checkpoint_or_spill(self, queued_at: Instant) -> Result<(), VolumeError> {
         let volume = self.clone();
         let paced_cache =
             self.0.context.object_cache.pace_uploads(move || volume.is_checkpoint_awaited());
         let volume = self.clone();
         let paced_cache = paced_cache.assign_checkpoint(move || volume.is_checkpoint_urgent());
-        let result =
-            self.write_checkpoint_through(paced_cache, Relocation::default(), keep_manifest).await;
+        let result = self
+            .write_checkpoint_through(paced_cache, queued_at, Relocation::default(), keep_manifest)
+            .await;
         if let Err(VolumeError::Object(_)) = result {
             self.spill_writes().await?;
         }
@@ -274,10 +281,11 @@ impl Volume {
         }
     }
 
-    /// Counts only time under the lease, since a store outage also prevents the gateway from connecting.
+    /// Counts only time under the lease and with the volume's key, since the gateway cannot connect without either.
     async fn expire_attachments(&self) {
         let (runtime, lease) = (&self.0.context.runtime, self.get_lease());
         while let Some(absence) = self.0.state.wait_for_absence_change(None).await {
+            let has_key = self.load_key().await.is_ok();
             if lease.wait_until_held().await.is_err() {
                 return;
             }
@@ -290,7 +298,7 @@ impl Volume {
             };
             // An expiry would fail the incoming gateway, whose guest may be running without a write.
             let has_expired = has_expired && !self.0.state.read(State::is_handover_possible);
-            if has_expired && lease.get_start().is_some_and(|since| since <= start) {
+            if has_expired && has_key && lease.get_start().is_some_and(|since| since <= start) {
                 tracing::warn!(volume = %self.0.id, "the attachment has expired");
                 runtime.mark_coverage("attachment_expired");
                 self.delay_after_failure(

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use rangemap::{RangeMap, RangeSet};
 use snapdisk_format::block::{ObjectBuilder, VerifiedBlock, is_zero_block};
+use snapdisk_format::encryption::TenantKey;
 use snapdisk_format::log::{BatchLayout, StoredExtent};
 use snapdisk_format::{BLOCK_SIZE, BlockIndex, Location, ObjectId, WriteSequence};
 use snapdisk_log::InlineBlocks;
@@ -27,6 +28,8 @@ pub(super) struct Batch {
     /// Of its last write, or zero if it was created from a stored layout. Accessed only while the
     /// volume's state is locked.
     last_sequence: AtomicU64,
+    /// Encrypts the payloads. `None` in a batch that was created from a stored layout, which has none.
+    key: Option<Arc<TenantKey>>,
 }
 
 enum Content {
@@ -44,7 +47,11 @@ enum Content {
 
 /// A batch that has left the write buffer in a store outage, and is on the replica disk.
 #[derive(Clone)]
-pub(super) struct EvictedBatch(Arc<dyn EvictedBlocks>);
+pub(super) struct EvictedBatch {
+    blocks: Arc<dyn EvictedBlocks>,
+    /// Its earlier share of the write buffer. A read of any block loads about as much.
+    pub size_bytes: u64,
+}
 
 /// The whole blocks of one write. It keeps its own start, so a range map can split it.
 #[derive(Clone)]
@@ -75,6 +82,7 @@ struct BlockTable {
 /// Appends a batch's payloads, in ascending order, to an object.
 pub(super) struct BatchEncoder<'a> {
     builder: &'a mut ObjectBuilder,
+    key: Option<&'a TenantKey>,
     layout: BatchLayout,
 }
 
@@ -87,7 +95,7 @@ impl PartialEq for Payload {
 
 impl PartialEq for EvictedBatch {
     fn eq(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.0, &other.0)
+        Arc::ptr_eq(&self.blocks, &other.blocks)
     }
 }
 
@@ -106,14 +114,15 @@ impl EvictedBatch {
         &self,
         ranges: Vec<Range<BlockIndex>>,
         first_block: BlockIndex,
+        key: Option<&TenantKey>,
         output: &mut [u8],
     ) -> Option<()> {
-        let (layout, bytes) = self.0.read_blocks().await?;
+        let (layout, bytes) = self.blocks.read_blocks().await?;
         let ranges = RangeSet::from_iter(ranges);
         for (index, location) in layout.iterate_blocks() {
             if let Some(location) = location.filter(|_| ranges.contains(&index)) {
                 let output = &mut output[(index - first_block) as usize * BLOCK_SIZE..];
-                decode_block(&bytes, index, location, &mut output[..BLOCK_SIZE])?;
+                decode_block(&bytes, index, location, key, &mut output[..BLOCK_SIZE])?;
             }
         }
         Some(())
@@ -124,10 +133,11 @@ fn decode_block(
     object: &[u8],
     index: BlockIndex,
     location: Location,
+    key: Option<&TenantKey>,
     output: &mut [u8],
 ) -> Option<()> {
     let bytes = object.get(location.offset as usize..)?.get(..location.length as usize)?;
-    VerifiedBlock::verify(bytes, index, location).ok()?.decompress_into(output).ok()
+    VerifiedBlock::verify(bytes, index, location).ok()?.decode_into(index, key, output).ok()?.ok()
 }
 
 impl Payload {
@@ -143,8 +153,8 @@ impl Payload {
 }
 
 impl Batch {
-    pub fn new(permit: BufferPermit) -> Self {
-        Self::from_content(Content::Buffered { payloads: RangeMap::new(), permit })
+    pub fn new(permit: BufferPermit, key: Option<Arc<TenantKey>>) -> Self {
+        Self { key, ..Self::from_content(Content::Buffered { payloads: RangeMap::new(), permit }) }
     }
 
     pub fn from_layout(layout: &BatchLayout) -> Self {
@@ -152,7 +162,11 @@ impl Batch {
     }
 
     fn from_content(content: Content) -> Self {
-        Self { content: RwLock::new(content), last_sequence: AtomicU64::new(0) }
+        Self { content: RwLock::new(content), last_sequence: AtomicU64::new(0), key: None }
+    }
+
+    pub fn get_key(&self) -> Option<&Arc<TenantKey>> {
+        self.key.as_ref()
     }
 
     pub fn get_last_sequence(&self) -> WriteSequence {
@@ -228,7 +242,7 @@ impl Batch {
         for (index, location) in layout.iterate_blocks() {
             let payload = location.map_or(Payload::Zeros, |location| {
                 let mut bytes = vec![0; BLOCK_SIZE];
-                decode_block(object, index, location, &mut bytes)
+                decode_block(object, index, location, self.key.as_deref(), &mut bytes)
                     .expect("this process encoded the block");
                 Payload::Data { first_block: index, bytes: bytes.into() }
             });
@@ -243,7 +257,7 @@ impl Batch {
 
 impl InlineBlocks for Batch {
     fn append_to_object(&self, builder: &mut ObjectBuilder) -> BatchLayout {
-        let mut encoder = BatchEncoder::new(builder);
+        let mut encoder = BatchEncoder::new(builder, self);
         for (blocks, source) in self.list_payloads() {
             match source {
                 Source::Raw(data) => encoder.append_data(blocks.start, &data),
@@ -262,9 +276,14 @@ impl InlineBlocks for Batch {
     }
 
     fn evict(&self, copy: Arc<dyn EvictedBlocks>) {
-        let previous =
-            std::mem::replace(&mut *self.content.write(), Content::Evicted(EvictedBatch(copy)));
-        assert!(matches!(previous, Content::Buffered { .. }), "only a buffered batch is evicted");
+        let mut content = self.content.write();
+        let Content::Buffered { permit, .. } = &*content else {
+            unreachable!("only a buffered batch is evicted")
+        };
+        let evicted = EvictedBatch { blocks: copy, size_bytes: permit.get_byte_count() };
+        let previous = std::mem::replace(&mut *content, Content::Evicted(evicted));
+        drop(content);
+        drop(previous);
     }
 }
 
@@ -323,14 +342,14 @@ impl BlockTable {
 }
 
 impl<'a> BatchEncoder<'a> {
-    pub fn new(builder: &'a mut ObjectBuilder) -> Self {
+    pub fn new(builder: &'a mut ObjectBuilder, batch: &'a Batch) -> Self {
         let layout = BatchLayout {
             object: builder.get_object(),
             offset: builder.get_length(),
             zero_ranges: Vec::new(),
             extents: Vec::new(),
         };
-        Self { builder, layout }
+        Self { builder, key: batch.key.as_deref(), layout }
     }
 
     pub fn append_zeros(&mut self, blocks: Range<BlockIndex>) {
@@ -343,7 +362,7 @@ impl<'a> BatchEncoder<'a> {
             if is_zero_block(block) {
                 0
             } else {
-                self.builder.append_block(index, block).length as u16
+                self.builder.encode_block(index, block, self.key).length as u16
             }
         });
         match self.layout.extents.last_mut() {

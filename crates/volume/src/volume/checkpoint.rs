@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdisk_blockmap::map::{Change, Relocation, write_root};
@@ -16,6 +17,7 @@ use snapdisk_format::root::Root;
 use snapdisk_format::{BlockIndex, ObjectId};
 use snapdisk_log::WritePosition;
 use snapdisk_records::{ManifestCommit, ObjectError, SwapOutcome, archive_manifest_requests};
+use snapdisk_runtime::Instant;
 use tokio::sync::oneshot;
 
 use super::batch::{Batch, EVICTED_BATCH_POLL_INTERVAL, Source};
@@ -31,6 +33,9 @@ const MAX_PREPARATORY_CHECKPOINTS: usize = 2;
 /// Lets an exclusive checkpoint complete on a store that is too slow for a continuous lease.
 const MAX_PAUSE_INTERRUPTIONS: usize = 2;
 const EXTENTS_PER_YIELD: usize = 2048;
+/// After this time, which includes its wait for a slot, a checkpoint competes equally with requests
+/// for the CPUs. Otherwise its log entries could leave the cache. A paced upload takes half as long.
+const MAX_LOW_PRIORITY_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum UpdateKind {
@@ -79,7 +84,11 @@ impl Volume {
         self.run_serialized(async move |volume| {
             let object_cache =
                 volume.0.context.object_cache.limit_retries().assign_checkpoint(|| true);
-            volume.write_checkpoint_through(object_cache, relocation, keep_manifest).await.map(drop)
+            let now = volume.0.context.runtime.now();
+            volume
+                .write_checkpoint_through(object_cache, now, relocation, keep_manifest)
+                .await
+                .map(drop)
         })
         .await
     }
@@ -91,13 +100,6 @@ impl Volume {
         kind: ReleaseKind,
         edit: impl FnOnce(&mut Manifest) -> Result<T, E> + Send + 'static,
     ) -> Result<Result<T, E>, VolumeError> {
-        let edit = move |manifest: &mut Manifest| {
-            let output = edit(manifest)?;
-            if kind != ReleaseKind::Discard || manifest.state != VolumeState::Ready {
-                manifest.remove_owner();
-            }
-            Ok(output)
-        };
         if kind != ReleaseKind::Discard {
             let volume = self.clone();
             self.0
@@ -105,6 +107,31 @@ impl Volume {
                 .runtime
                 .spawn_detached(async move { volume.0.reader.save_working_set().await });
         }
+        self.commit_release(kind, |_| false, edit).await
+    }
+
+    /// Like [`Self::release`] with [`ReleaseKind::IfUnused`], for an `edit` that deletes the volume.
+    pub(crate) async fn delete_if_unused<T: Send + 'static, E: Send + 'static>(
+        &self,
+        edit: impl FnOnce(&mut Manifest) -> Result<T, E> + Send + 'static,
+    ) -> Result<Result<T, E>, VolumeError> {
+        self.commit_release(ReleaseKind::IfUnused, |it| it.snapshots.is_empty(), edit).await
+    }
+
+    /// `yields_tombstone` states whether a successful `edit` makes the given manifest a tombstone.
+    async fn commit_release<T: Send + 'static, E: Send + 'static>(
+        &self,
+        kind: ReleaseKind,
+        yields_tombstone: fn(&Manifest) -> bool,
+        edit: impl FnOnce(&mut Manifest) -> Result<T, E> + Send + 'static,
+    ) -> Result<Result<T, E>, VolumeError> {
+        let edit = move |manifest: &mut Manifest| {
+            let output = edit(manifest)?;
+            if kind != ReleaseKind::Discard || manifest.state != VolumeState::Ready {
+                manifest.remove_owner();
+            }
+            Ok(output)
+        };
         let check = move |state: &State| match kind {
             ReleaseKind::DiscardIfUnused
                 if state.is_stalled_by_damage() && state.get_manifest().attachment.is_none() =>
@@ -131,7 +158,9 @@ impl Volume {
                     .await
             }
             _ => {
-                volume.repair_manifest().await?;
+                if !yields_tombstone(&volume.get_manifest()) {
+                    volume.repair_manifest().await?;
+                }
                 volume.checkpoint_exclusively(check, edit).await
             }
         })
@@ -283,13 +312,15 @@ impl Volume {
         edit: impl FnOnce(&mut Manifest) -> Result<T, E>,
     ) -> Result<Result<T, E>, VolumeError> {
         let object_cache = self.0.context.object_cache.assign_checkpoint(|| true);
-        self.write_checkpoint_through(object_cache, relocation, edit).await
+        self.write_checkpoint_through(object_cache, self.0.context.runtime.now(), relocation, edit)
+            .await
     }
 
     /// Like [`Self::write_checkpoint`], with a view of the object cache for the uploads.
     pub(super) async fn write_checkpoint_through<T, E>(
         &self,
         object_cache: ObjectCache,
+        queued_at: Instant,
         relocation: Relocation,
         edit: impl FnOnce(&mut Manifest) -> Result<T, E>,
     ) -> Result<Result<T, E>, VolumeError> {
@@ -301,7 +332,8 @@ impl Volume {
             next.root.clone(),
             relocation,
         );
-        next.root = self.0.context.runtime.spawn_background(upload).await?;
+        let deadline = queued_at + MAX_LOW_PRIORITY_DURATION;
+        next.root = self.0.context.runtime.spawn_background_until(deadline, upload).await?;
         next.spill = None;
         next.replay.clear();
         self.0.state.read(|state| {
@@ -430,7 +462,9 @@ fn append_changes(changes: &mut Vec<Change>, batch: &Batch, extent: Range<BlockI
                 return;
             }
             Source::Zeros => Change::Zero(blocks),
-            Source::Raw(data) => Change::Raw { first_block: block, data },
+            Source::Raw(data) => {
+                Change::Raw { first_block: block, data, key: batch.get_key().cloned() }
+            }
             Source::Stored(location, _) => match location.object {
                 ObjectId::LogEntry { .. } => Change::Copy { block, location },
                 ObjectId::Segment(_) => Change::Reference { block, location },

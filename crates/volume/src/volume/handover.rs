@@ -48,8 +48,8 @@ impl Volume {
             let (runtime, state) = (&volume.0.context.runtime, &volume.0.state);
             let edit = |manifest: &mut Manifest| {
                 if manifest.attachment.is_some() {
-                    manifest.clean_ends.last_handover =
-                        state.read(State::get_applied_position).gateway;
+                    let end = state.read(State::get_applied_position).gateway;
+                    manifest.clean_ends.record_handover(end);
                 }
                 let position =
                     GatewayPosition { attachment: id, write_number: 0, write_hash: None };

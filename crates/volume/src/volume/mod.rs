@@ -111,7 +111,7 @@ impl Volume {
     ) -> Result<Self, Fenced> {
         let (id, epoch, class) = (manifest.id, manifest.epoch, manifest.epoch_durability);
         let origin = manifest.origin.map(|origin| origin.volume);
-        let reader = VolumeReader::new(context.object_cache.clone(), id, origin);
+        let reader = VolumeReader::new(context.object_cache.assign_key(&manifest), id, origin);
         let budget = match class {
             Durability::Store => context.store_commit_budget.clone(),
             Durability::Replicated => context.replicated_commit_budget.clone(),
@@ -123,6 +123,7 @@ impl Volume {
         let config = context.config.clone();
         let mut state =
             State::new(&context.runtime, config, large_commits, manifest, replayed_batches);
+        state.key = reader.get_object_cache().get_key().cloned();
         state.set_loss_age_origin(loss_age_origin);
         state.share_dirty_block_budget(registry.count_volumes());
         let shared = Arc::new_cyclic(|shared: &Weak<Shared>| Shared {
@@ -148,6 +149,16 @@ impl Volume {
         registry.insert_volume(&volume)?;
         volume.start_background_tasks();
         Ok(volume)
+    }
+
+    /// Fails if the volume is encrypted, and this server cannot use its key. Only sessions need the
+    /// key, so any server can take the volume over, checkpoint it or delete it.
+    pub async fn load_key(&self) -> Result<(), VolumeError> {
+        tokio::select! {
+            biased;
+            result = self.0.reader.get_object_cache().load_key() => Ok(result?),
+            error = self.wait_until_ended() => Err(error),
+        }
     }
 
     pub fn get_id(&self) -> VolumeId {

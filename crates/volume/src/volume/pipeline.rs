@@ -135,7 +135,7 @@ async fn encode_batch(
     let is_compression_enabled = context.object_cache.get_config().is_compression_enabled;
     let mut builder =
         ObjectBuilder::new(ObjectId::Segment(segment), byte_count as usize, is_compression_enabled);
-    let mut encoder = BatchEncoder::new(&mut builder);
+    let mut encoder = BatchEncoder::new(&mut builder, &batch);
     let mut block_count = 0;
     for (blocks, source) in batch.list_payloads() {
         let Source::Raw(data) = source else {

@@ -18,6 +18,7 @@ use snapdisk_runtime::TenantId;
 use super::batch::{EVICTED_BATCH_POLL_INTERVAL, EvictedBatch, Source};
 use super::state::State;
 use super::{Reply, Session, Volume, VolumeError};
+use crate::context::EVICTED_READ_SLOT_BYTES;
 
 /// Bounds the time for which a query of data ranges keeps the volume's lock and its thread.
 const MAX_OVERLAY_BLOCKS_PER_STEP: u64 = 1024;
@@ -255,6 +256,7 @@ impl Session {
         let first_block = plan.blocks.start;
         let get_offset = |block: BlockIndex| (block - first_block) as usize * BLOCK_SIZE;
         let mut output = vec![0; get_offset(plan.blocks.end)];
+        let key = self.volume.0.reader.get_object_cache().get_key().map(|key| &**key);
         let mut stored_blocks = Vec::new();
         let mut evicted_batches = Vec::<(&EvictedBatch, Vec<_>)>::new();
         for (blocks, source) in &plan.overlay_sources {
@@ -271,19 +273,21 @@ impl Session {
                 Source::Stored(location, None) => stored_blocks.push((blocks.start, *location)),
                 Source::Stored(location, Some(bytes)) => {
                     VerifiedBlock::verify(bytes, blocks.start, *location)
-                        .and_then(|block| block.decompress_into(output))
+                        .and_then(|block| block.decode_into(blocks.start, key, output))
                         .map_err(|cause| ObjectError::Corrupt {
                             key: keys::get_object_key(location.object),
                             cause,
                         })?
+                        .map_err(ObjectError::Key)?
                 }
             }
         }
         for (batch, ranges) in evicted_batches {
             self.volume.0.context.runtime.mark_coverage("evicted_batch_read");
             let slots = &self.volume.0.context.evicted_read_slots;
-            let _slot = Box::pin(slots.reserve(TenantId(self.volume.0.id.0), 1)).await;
-            if Box::pin(batch.read_ranges(ranges, first_block, &mut output)).await.is_none() {
+            let slot_count = batch.size_bytes.div_ceil(EVICTED_READ_SLOT_BYTES) as u32;
+            let _slots = Box::pin(slots.reserve(TenantId(self.volume.0.id.0), slot_count)).await;
+            if Box::pin(batch.read_ranges(ranges, first_block, key, &mut output)).await.is_none() {
                 return Err(FetchError::EvictedBatchUnavailable);
             }
         }

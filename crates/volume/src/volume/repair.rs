@@ -30,7 +30,11 @@ impl Volume {
             let (outcome, update) = match commit.begin_swap(&context.runtime, &context.store).await
             {
                 // A release may have been applied, and then the damaged version is the next owner's.
-                Err(error) if error.is_damage() && next.owner.is_some() => {
+                // A tombstone has no next owner.
+                Err(error)
+                    if error.is_damage()
+                        && (next.owner.is_some() || next.state == VolumeState::Tombstone) =>
+                {
                     let outcome = repair_owned_record(&self.0.log, key, next.clone()).await?;
                     let outcome = outcome.ok_or(error)?;
                     self.start_snapshot_copy(current, &outcome);
@@ -85,6 +89,11 @@ impl Volume {
             let copy = async move { attempt_snapshot_copy(&store, &stored).await };
             self.0.snapshot_copies.lock().push(self.0.context.runtime.spawn(copy));
         }
+    }
+
+    /// Does nothing if the stored manifest is intact.
+    pub async fn repair_damaged_manifest(&self) -> Result<(), VolumeError> {
+        self.run_serialized(async |volume| volume.repair_manifest().await).await
     }
 
     /// Replaces a damaged manifest before a release, which cannot do so. Needs the manifest lock.

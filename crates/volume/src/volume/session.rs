@@ -86,6 +86,7 @@ impl Volume {
         connection: Option<&ClientConnection>,
         is_write_back: bool,
     ) -> Result<Session, VolumeError> {
+        self.load_key().await?;
         let open = |state: &mut State| {
             kind.check_validity(state)?;
             // Otherwise a delayed write could be applied after a whole attachment.

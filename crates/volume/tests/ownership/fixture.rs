@@ -60,6 +60,15 @@ impl Fixture {
     pub async fn start_server(&self, name: &str) -> Server {
         let process = self.simulation.start_process(name, 0);
         let runtime = process.get_runtime();
+        self.start_server_with_runtime(name, process, runtime).await
+    }
+
+    pub async fn start_server_with_runtime(
+        &self,
+        name: &str,
+        process: Process,
+        runtime: Runtime,
+    ) -> Server {
         let faults = Arc::new(FaultyStore::new(
             self.runtime.clone(),
             self.objects.clone(),

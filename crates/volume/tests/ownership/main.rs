@@ -4,6 +4,7 @@
 mod attachment;
 mod fixture;
 mod flush_proofs;
+mod overload;
 mod pacing;
 mod spill;
 mod store_faults;

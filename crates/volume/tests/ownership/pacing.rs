@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use snapdisk_emulator::FaultConfig;
 use snapdisk_format::VolumeId;
 use snapdisk_volume::volume::Session;
 
@@ -71,5 +72,29 @@ fn only_the_start_of_a_burst_has_small_segments() {
             session.flush().await.unwrap();
             assert_eq!(count_objects() - object_count, expected_segment_count);
         }
+    });
+}
+
+#[test]
+fn entries_in_flight_are_limited_in_bytes() {
+    run_test(async |mut fixture| {
+        (fixture.config.max_log_entries_in_flight, fixture.config.log_entry_bytes) = (8, 64 << 10);
+        fixture.storage_config.is_compression_enabled = false;
+        let (runtime, server) = (&fixture.runtime, fixture.start_server("a").await);
+        let mut sessions = Vec::new();
+        for id in (2..10).map(VolumeId) {
+            fixture.create_volume(id).await;
+            sessions.push(server.open_session(id, PLAIN).await);
+        }
+        let latency = Duration::from_millis(400);
+        server.faults.set_config(FaultConfig::with_latency(latency));
+        let commit = async |session: &Session| {
+            try_write(session, 0, 256 << 10, 7, None).await.unwrap();
+            session.flush().await.unwrap();
+            runtime.now()
+        };
+        let first_reply_limit = runtime.now() + latency * 7 / 4;
+        let reply_times = futures::future::join_all(sessions.iter().map(commit)).await;
+        assert_eq!(reply_times.iter().filter(|&&time| time < first_reply_limit).count(), 2);
     });
 }

@@ -2,6 +2,7 @@
 
 mod backup_connector;
 mod copy_positions;
+mod master_keys;
 mod memory_monitor;
 mod revocations;
 mod settings;
@@ -29,6 +30,7 @@ use snapdisk_store::{Store, StoreConfig, connect_shards, has_key_write_limit, op
 use tokio::net::TcpSocket;
 
 use self::copy_positions::{follow_copy_position, load_copy_positions, save_copy_position};
+use self::master_keys::{load_master_keys, verify_master_keys};
 use self::memory_monitor::MemoryMonitor;
 use self::revocations::RevocationFile;
 use self::settings::Settings;
@@ -77,6 +79,8 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
     if let Some(credentials) = &credentials {
         credentials.check_not_self_revocation(&config.revoked_credentials)?;
     }
+    let master_keys = load_master_keys(settings.master_key.as_deref().unwrap_or_default())?;
+    config.object_cache.master_keys = master_keys.clone();
     let memory_monitor = MemoryMonitor::new(&config)?;
     let disk = open_cache(&settings, &config)?;
     let replica_file = open_replica_file(&settings)?;
@@ -130,7 +134,15 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
         })),
     };
     // This can wait for the store, and for the leases of earlier servers.
-    let server = extend_start_timeout(Server::start(config, environment)).await?;
+    let start = async { Ok(extend_start_timeout(Server::start(config, environment)).await?) };
+    let check_keys = async {
+        if settings.ignore_missing_master_key == Some(true) {
+            return Ok(());
+        }
+        let store = Store::new(runtime.clone(), backend.clone(), StoreConfig::default());
+        verify_master_keys(&runtime, &store, &master_keys).await
+    };
+    let (server, ()) = tokio::try_join!(start, check_keys)?;
     memory_monitor.start_thread(server.clone())?;
     let revocation_task =
         revocation_file.clone().map(|file| runtime.spawn(file.follow_changes(server.clone())));
@@ -139,7 +151,7 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
     save_copy_position(cache_directory.as_deref(), &server).await;
     let position_task =
         runtime.spawn(follow_copy_position(cache_directory.clone(), server.clone(), position));
-    tracing::info!(name, nbd_address, %api_address, has_tls = credentials.is_some(), "serving");
+    tracing::info!(name, nbd_address, %api_address, has_tls = credentials.is_some(), ?master_keys, "serving");
     notify_ready();
 
     let shut_down = async {

@@ -54,6 +54,14 @@ pub struct Settings {
     /// Names of credentials that the whole cluster refuses from now on
     #[arg(long, value_name = "NAME[,...]", value_delimiter = ',')]
     pub revoked_credentials: Option<Vec<String>>,
+    /// A file with 64 hexadecimal digits, the same on all servers. With it, new tenants' volumes are
+    /// encrypted. Repeat it during a rotation, with the new key first
+    #[arg(long, value_name = "FILE")]
+    #[serde(default, deserialize_with = "deserialize_one_or_many")]
+    pub master_key: Option<Vec<String>>,
+    /// Start although no --master-key unwraps a tenant's key; this server refuses that tenant's clients
+    #[arg(long, num_args = 0, default_missing_value = "true")]
+    pub ignore_missing_master_key: Option<bool>,
     /// Listen beyond loopback without TLS or authentication
     #[arg(long, num_args = 0, default_missing_value = "true")]
     pub insecure: Option<bool>,
@@ -73,7 +81,7 @@ pub struct Settings {
     /// The same for servers that can fail together; a replica set spans three [default: HOSTNAME]
     #[arg(long, value_name = "NAME")]
     pub failure_domain: Option<String>,
-    /// The most memory that the server uses, at least 512MiB; all its budgets follow from it [default: 2GiB]
+    /// The most memory that the server uses, at least 512MiB, or 768MiB with --replica-dir; all its budgets follow from it [default: 2GiB]
     #[arg(long, value_name = "SIZE")]
     pub memory_limit: Option<Size>,
     /// The memory for cached blocks and maps [default: Follows from --memory-limit: 256MiB of 2GiB]
@@ -294,6 +302,7 @@ impl Settings {
             check_range(flag, value, range).map(|it| it.map(|Size(bytes)| bytes))
         };
         config.apply_memory_options(MemoryOptions {
+            has_replicas: self.replica_dir.is_some(),
             limit_bytes: check_size(
                 "memory-limit",
                 self.memory_limit,

@@ -429,3 +429,19 @@ async fn resume_exits_with_the_retry_code_while_the_cluster_is_unavailable() {
     let attachment = attach_volume(&cluster, "work --socket s").await;
     expect_chunk(&attachment.connect_client().await, 0, 1).await;
 }
+
+/// All but one of the concurrent commands find that the volume's token has changed, and try again.
+#[tokio::test]
+async fn concurrent_attaches_are_refused_with_the_holder() {
+    let cluster = start_cluster(1, "").await;
+    cluster.set_store_faults(json!({ "latency": "300ms" })).await;
+    let mut gateways = ["a", "b", "c"].map(|socket| {
+        Process::spawn("gateway", cluster.create_command(&["attach", "work", "--socket", socket]))
+    });
+    wait_until("two commands have exited", async || {
+        gateways.iter_mut().map(Process::is_running).filter(|it| *it).count() <= 1
+    })
+    .await;
+    let logs = gateways.each_ref().map(Process::read_stderr);
+    assert_eq!(logs.iter().filter(|log| log.contains("is attached by")).count(), 2, "{logs:?}");
+}

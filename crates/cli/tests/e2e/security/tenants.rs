@@ -222,6 +222,17 @@ async fn nbd_and_gateways_of_a_tenant_reach_only_its_volumes_and_templates() {
         run_qemu_io(&gateway.wait_for_line("nbd+unix").await, &[command]).await.expect_success();
         assert!(gateway.terminate().await.success());
     }
+    let mut gateways = Vec::new();
+    for socket in ["source.sock", "incoming.sock"] {
+        let command_line =
+            format!("attach own --incoming --socket {socket} --credentials pki/acme");
+        let arguments: Vec<_> = command_line.split(' ').collect();
+        let mut gateway = Process::spawn("gateway", cluster.create_command(&arguments));
+        let commands = ["read -P 4 0 64k", "write -P 6 64k 4k"];
+        run_qemu_io(&gateway.wait_for_line("nbd+unix").await, &commands).await.expect_success();
+        gateways.push(gateway);
+    }
+    assert!(gateways[0].wait_for_exit().await.success());
     assert_eq!(cluster.run_cli_json("volume show fork").await["tenant"], "acme");
     let command_line = "attach stolen --fork-of secret@s --socket refused.sock";
     run_as_tenant(&cluster, command_line).await.expect_failure("volume secret does not exist");

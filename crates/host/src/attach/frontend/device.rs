@@ -179,6 +179,8 @@ async fn connect_new_device(
     if let Some(path) = options.device.filter(|_| options.is_forced) {
         free_replaced_device(driver, &options.records, path, gateway.get_export()).await?;
     }
+    // An incoming gateway may have set the sector size, which its handover then requires.
+    saved.record.gateway.iter_mut().for_each(|state| *state = gateway.get_resume_state());
     let pending = PendingDevice::new(gateway, sector_size);
     saved.record.pending_device = Some(pending.clone());
     saved.save_record()?;

@@ -5,16 +5,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use snapdisk_block::{Operation, WriteKind};
 use snapdisk_clock::ClockMonitor;
 use snapdisk_cluster::{Cluster, ConnectionId, Peers};
 use snapdisk_format::WriteSequence;
-use snapdisk_format::manifest::{Durability, Incarnation, Manifest, VolumeState};
+use snapdisk_format::manifest::{Durability, Incarnation, Manifest};
 use snapdisk_nbd::{Command, Request};
 use snapdisk_runtime::{Instant, Runtime, Task};
 use snapdisk_volume::BufferPermit;
-use snapdisk_volume::volume::{OrderCheck, Reply, Session, Volume, VolumeError, Write, WriteData};
+use snapdisk_volume::volume::{OrderCheck, Reply, Volume, VolumeError, Write, WriteData};
 use snapdisk_write_order::{
     ConnectionStatus, WriteEvidence, WriteHistory, WriteOrder, WriteRefusal,
 };
@@ -169,7 +170,7 @@ impl AcknowledgementBarrier {
     }
 
     /// Waits until an applied write may be acknowledged: the server holds its lease, and no
-    /// connection has a backlog from before its resend time.
+    /// connection has a backlog from before its resend time, unless the export has ended.
     pub async fn wait_until_acknowledgeable(&self, export: &Export) -> Result<(), VolumeError> {
         let AbandonedWriteFilter { runtime, config, .. } = &*self.filter;
         let (interval, timeout) = (config.get_tick_interval(), config.stall_limit);
@@ -178,7 +179,7 @@ impl AcknowledgementBarrier {
             let now = runtime.now();
             let has_backlog =
                 self.order.waits.lock().should_delay_acknowledgement(now, interval, timeout);
-            if !has_backlog || is_volume_deleted(export) {
+            if !has_backlog || is_export_ended(export) {
                 return Ok(());
             }
             runtime.mark_coverage("acknowledgement_delayed_by_backlog");
@@ -557,10 +558,10 @@ impl Drop for WriteGuard {
     }
 }
 
-/// No backlog is applied to a deleted volume, and none is read before its connection's replies.
-fn is_volume_deleted(export: &Export) -> bool {
-    let volume = export.get_session().map(Session::get_volume);
-    volume.is_some_and(|volume| volume.get_manifest().state != VolumeState::Ready)
+/// After a release or a deletion, a connection reads no request until it has sent its replies. A reply
+/// that waited for that connection's backlog would keep it from following the volume.
+fn is_export_ended(export: &Export) -> bool {
+    export.wait_until_ended().now_or_never().is_some()
 }
 
 fn get_range(request: &Request) -> Range<u64> {

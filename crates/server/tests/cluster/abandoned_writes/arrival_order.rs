@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
+use futures::future::try_join_all;
+use snapdisk_api::DurabilityClass;
 use snapdisk_nbd::Client;
 
 use super::{connect_twice, minimize_write_buffer};
 use crate::harness::*;
+use crate::replica_sets::set_durability;
 
 /// The shortest timeout that `docs/nbd.md` states.
 const TIMEOUT_SECONDS: f64 = 0.7;
@@ -209,6 +212,35 @@ fn deletion_ends_the_wait_of_an_acknowledgement_for_a_backlog() {
         let delay = cluster.runtime.now() - deleted_at;
         assert!(delay < Duration::from_millis(500), "a reply waited {delay:?} after the deletion");
     });
+}
+
+/// After the release, the backlogged connections read no request until they have sent their replies. If those
+/// waited for that backlog, the third connection would use the next epoch alone, and overwrite a block of it.
+#[test]
+fn backlogged_connections_survive_a_move_and_a_class_change() {
+    for is_class_change in [false, true] {
+        run_configured_cluster(2, minimize_write_buffer, async |cluster| {
+            let healthy = cluster.connect_new_volumes(0, 1).await.remove(0);
+            let backlogged = [cluster.connect(0, "v0").await, cluster.connect(0, "v0").await];
+            healthy.write(0, create_block(1)).await.unwrap();
+            let get_offset = |index: u64| index * u64::from(BLOCK_BYTES);
+            let write =
+                |index| backlogged[index as usize % 2].write(get_offset(index), create_block(1));
+            let backlog = try_join_all((1..=1000).map(write));
+            let count_delays = || cluster.get_event_count("acknowledgement_delayed_by_backlog");
+            cluster.wait_until(async || count_delays() > 0).await;
+            match is_class_change {
+                true => drop(set_durability(cluster, 1, "v0", DurabilityClass::Replicated).await),
+                false => cluster.move_volume("v0", 0, 1).await,
+            }
+            cluster.sleep(0.3).await;
+            for offset in [0, get_offset(1000)] {
+                healthy.write(offset, create_block(2)).await.unwrap();
+            }
+            expect_open_connection(backlog.await, "a connection with a backlog was closed");
+            assert_eq!(healthy.read(get_offset(1000), BLOCK_BYTES).await.unwrap(), create_block(2));
+        });
+    }
 }
 
 #[test]

@@ -110,3 +110,42 @@ fn replicated_volumes_recover_from_an_outage_under_a_request_limit() {
     let (durability, request_limit_factor) = (DurabilityClass::Replicated, Some(1.5));
     check_recovery(Scenario { durability, request_limit_factor, max_recovery_seconds: 10 });
 }
+
+/// The store has spare capacity, so its latency does not depend on the reads.
+#[test]
+fn reads_do_not_starve_if_the_store_is_slower_after_an_outage() {
+    let disable_cache = |config: &mut ServerConfig| config.object_cache.memory_cache_bytes = 0;
+    run_seed(SEED, 2, 1, disable_cache, async |cluster| {
+        let attach = |index| attach_new_volume(cluster, index, DurabilityClass::Store);
+        let volumes = join_all((0..16).map(attach)).await;
+        let load = CommitLoad {
+            metric: "commit",
+            arrivals: Arrivals::Poisson,
+            commits_per_second: 2.0,
+            reads_per_second: 5.0,
+            mean_commit_bytes: 4 << 10,
+            has_fua_write: false,
+            max_commits_in_flight: 128,
+            duration: Duration::from_secs(80),
+            seed: SEED,
+        };
+        let recorder = Recorder::new(&cluster.runtime);
+        let run_outage = async {
+            cluster.sleep(10.0).await;
+            cluster.set_shard_faults(FaultConfig { is_unavailable: true, ..Default::default() });
+            cluster.sleep(10.0).await;
+            cluster.set_shard_faults(FaultConfig::default());
+            cluster.sleep(15.0).await;
+            cluster.shards[0].set_config(FaultConfig::with_latency(Duration::from_millis(120)));
+            cluster.runtime.get_unix_time().as_secs()
+        };
+        let loads = join_all(volumes.iter().map(|(target, _)| load.run(target, &recorder)));
+        let (results, slow_start) = futures::join!(loads, run_outage);
+        results.into_iter().for_each(Result::unwrap);
+        let metrics = recorder.into_measurements().metrics;
+        let latencies = merge_seconds(&metrics["read"].timeline, slow_start..u64::MAX);
+        let [median_ms, max_ms] = [50.0, 100.0].map(|it| latencies.get_percentile_ms(it));
+        println!("reads: median {median_ms:.0} ms, longest {max_ms:.0} ms");
+        assert!(max_ms < 5000.0, "a read took {max_ms} ms");
+    });
+}

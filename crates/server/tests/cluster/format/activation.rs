@@ -9,6 +9,7 @@ use snapdisk_api::{
 };
 use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_blockmap::object_cache::{ObjectCache, ObjectCacheConfig};
+use snapdisk_emulator::FaultConfig;
 use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord};
 use snapdisk_format::envelope::{Record, get_frame_version};
 use snapdisk_format::{FORMAT_VERSION, MIN_ACTIVE_FORMAT_VERSION, keys};
@@ -19,7 +20,7 @@ use snapdisk_volume::{Engine, EngineConfig};
 
 use super::bucket::Bucket;
 use crate::early_takeover::replace_owner_behind_firewall;
-use crate::harness::{Cluster, create_block, run_configured_cluster};
+use crate::harness::{Cluster, create_block, get_write_back_name, run_configured_cluster};
 use crate::settings::{add_node, shorten_settings_of_third_server};
 
 const OLD_ADDRESS: &str = "old";
@@ -158,6 +159,50 @@ fn shorter_lease_of_a_later_owner_refuses_no_request_during_an_upgrade() {
     });
 }
 
+/// An owner of format version 3 that trusts its clock acknowledges writes for as long as it holds its
+/// lease. So the request starts at the last moment at which the partitioned owner has that lease.
+#[test]
+fn request_that_starts_while_a_partitioned_owner_serves_is_refused_during_an_upgrade() {
+    let configure = |config: &mut ServerConfig| {
+        configure_server(config);
+        config.engine.lease_duration = Duration::from_secs(4);
+    };
+    run_configured_cluster(0, configure, async |cluster| {
+        let _old_server = start_old_server(cluster).await;
+        for index in [0, 1] {
+            cluster.nodes.push(cluster.start_node(index).await);
+        }
+        cluster.sleep(3.0).await;
+        assert_eq!(get_status(cluster).await.format_version, MIN_ACTIVE_FORMAT_VERSION);
+        create_volume(cluster, "v0").await;
+        let export_name = get_write_back_name(&cluster.read_manifest("v0").await);
+        let client = cluster.connect(0, &export_name).await;
+        cluster.sleep(2.0).await;
+        client.write(0, create_block(1)).await.unwrap();
+        let faults = FaultConfig { error_probability: 1.0, ..FaultConfig::default() };
+        cluster.nodes[0].set_store_faults(faults);
+        cluster.set_link_blocked(0, 1, true);
+        let find_lease_end = async {
+            let mut held_at = None;
+            while cluster.nodes[0].server.get_statistics().engine.has_lease {
+                held_at = Some(cluster.runtime.now());
+                cluster.sleep(0.01).await;
+            }
+            held_at.unwrap()
+        };
+        let (started_at, _) = futures::join!(find_lease_end, cluster.connect(1, "v0"));
+        let age = cluster.runtime.now() - started_at;
+        assert!(age < Duration::from_millis(1800), "the takeover followed the lease by {age:?}");
+        let context = RequestContext { age, ..RequestId(1).into() };
+        let request = CreateSnapshotRequest { name: "saved".into() };
+        let create =
+            async |server: Server| server.volumes.create_snapshot(context, "v0", request).await;
+        let result = cluster.nodes[1].call(create).await;
+        let error = result.expect_err("a snapshot lacks an acknowledged write");
+        assert_eq!(error.code, ErrorCode::FailedPrecondition);
+    });
+}
+
 #[test]
 fn format_is_activated_when_the_process_of_the_last_old_server_has_ended() {
     run_configured_cluster(0, configure_server, async |cluster| {
@@ -248,8 +293,7 @@ fn export_name_from_before_the_activation_changes_after_a_plain_write() {
             add_node(cluster, 0).await;
             create_volume(cluster, "work").await;
             let write_block = async |value| {
-                let name =
-                    crate::harness::get_write_back_name(&cluster.read_manifest("work").await);
+                let name = get_write_back_name(&cluster.read_manifest("work").await);
                 let client = cluster.connect(0, &name).await;
                 client.write(0, create_block(value)).await.unwrap();
                 client.disconnect().await;
@@ -350,7 +394,7 @@ fn rewrite_of_idle_manifests_continues_after_a_restart() {
         add_node(cluster, 0).await;
         create_volume(cluster, "idle").await;
         let key = keys::get_manifest_key(cluster.read_manifest("idle").await.id);
-        cluster.nodes[0].set_store_faults(snapdisk_emulator::FaultConfig {
+        cluster.nodes[0].set_store_faults(FaultConfig {
             key_substring: key.clone(),
             is_unavailable: true,
             ..Default::default()

@@ -12,11 +12,14 @@ use snapdisk_store::{PutCondition, Shard, StartupError, StoreBackend, open_backe
 
 use crate::harness::Cluster;
 
+/// Precedes the keys of the backup location, which is another bucket.
+pub const BACKUP_LOCATION_PREFIX: &str = "backup-location/";
+
 pub struct Bucket {
     pub objects: BTreeMap<String, Bytes>,
 }
 
-fn get_fixture_directory(version: u16) -> PathBuf {
+fn get_fixture_directory(version: impl std::fmt::Display) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{version}"))
 }
 
@@ -27,7 +30,7 @@ pub async fn open_layout(cluster: &Cluster) -> Result<(), StartupError> {
 }
 
 impl Bucket {
-    pub fn load_fixture(version: u16) -> Self {
+    pub fn load_fixture(version: impl std::fmt::Display) -> Self {
         let root = get_fixture_directory(version);
         let mut objects = BTreeMap::new();
         let mut pending_paths = vec![root.clone()];
@@ -44,7 +47,7 @@ impl Bucket {
         Self { objects }
     }
 
-    pub fn save_fixture(&self, version: u16) {
+    pub fn save_fixture(&self, version: impl std::fmt::Display) {
         let root = get_fixture_directory(version);
         assert!(!root.exists(), "the fixture {} must not be replaced", root.display());
         for (key, bytes) in &self.objects {
@@ -56,16 +59,24 @@ impl Bucket {
 
     pub async fn download(cluster: &Cluster) -> Self {
         let mut objects = BTreeMap::new();
-        for listed in cluster.objects.list_objects("") {
-            let bytes = cluster.objects.get(&listed.key, None).await.unwrap().bytes;
-            objects.insert(listed.key, bytes);
+        for (prefix, store) in
+            [("", &cluster.objects), (BACKUP_LOCATION_PREFIX, &cluster.backup_bucket.objects)]
+        {
+            for listed in store.list_objects("") {
+                let bytes = store.get(&listed.key, None).await.unwrap().bytes;
+                objects.insert(format!("{prefix}{}", listed.key), bytes);
+            }
         }
         Self { objects }
     }
 
     pub async fn upload(&self, cluster: &Cluster) {
         for (key, bytes) in &self.objects {
-            cluster.objects.put(key, bytes.clone(), PutCondition::IfAbsent).await.unwrap();
+            let (store, key) = match key.strip_prefix(BACKUP_LOCATION_PREFIX) {
+                Some(key) => (&cluster.backup_bucket.objects, key),
+                None => (&cluster.objects, key.as_str()),
+            };
+            store.put(key, bytes.clone(), PutCondition::IfAbsent).await.unwrap();
         }
     }
 

@@ -44,6 +44,8 @@ pub const FORK_LOGGED: &[Patch] = &[
 ];
 pub const ATTACHED_LOGGED: &[Patch] =
     &[Patch::new(0, BLOCK, Counter(13)), Patch::new(512, 512, Counter(14))];
+/// Leaves most of the segments of `FIRST` without a live block, and one partly live.
+pub const SPARSE: &[Patch] = &[Patch::new(BLOCK, 18 * BLOCK, Trim)];
 pub const PATCH_AFTER_UPGRADE: &[Patch] = &[Patch::new(6 * BLOCK + 512, 2 * BLOCK, Counter(15))];
 
 /// Each export, with the writes that make up its content.
@@ -58,6 +60,18 @@ pub const EXPORTS: [(&str, &[&[Patch]]); 6] = [
 
 /// From version 2. The writes of `SECOND` are only in the tail of a replicated log.
 pub const REPLICATED_EXPORT: (&str, &[&[Patch]]) = ("replicated", &[FIRST, SECOND]);
+
+/// From version 4.
+pub const VERSION_4_EXPORTS: [(&str, &[&[Patch]]); 3] = [
+    (COMPACTED_VOLUME, &[FIRST, SPARSE]),
+    (TENANT_VOLUME, &[FIRST, THIRD]),
+    (WORKSPACE_VOLUME, &[FIRST, SECOND, THIRD]),
+];
+pub const COMPACTED_VOLUME: &str = "compacted";
+pub const TENANT_VOLUME: &str = "labelled";
+pub const WORKSPACE_VOLUME: &str = "workspace";
+/// From version 4: `FIRST`, the snapshot `first` and `SECOND`, from another cluster's backup.
+pub const RESTORED_VOLUME: &str = "restored";
 
 /// From version 4: a deleted volume, with a held snapshot of `FIRST`.
 pub const HELD_VOLUME: &str = "held";

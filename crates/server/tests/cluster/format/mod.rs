@@ -6,7 +6,9 @@ mod activation;
 mod bucket;
 mod content;
 mod conversion;
+mod encrypted;
 mod newer_version;
+mod version_4;
 mod writer;
 
 use snapdisk_api::{ApiError, CheckReport, CheckRequest, DetachVolumeRequest, GcReport, GcRequest};
@@ -22,13 +24,21 @@ use snapdisk_server::Server;
 use self::bucket::Bucket;
 use self::content::{
     EXPORTS, FORCE_DELETED_VOLUME, GATEWAY_HOLDER, HELD_VOLUME, LEASED_VOLUME, PATCH_AFTER_UPGRADE,
-    REPLICATED_EXPORT, SECTOR_SIZES, VOLUME_SIZE_BYTES, apply_patches,
+    REPLICATED_EXPORT, SECTOR_SIZES, VERSION_4_EXPORTS, VOLUME_SIZE_BYTES, apply_patches,
 };
-use crate::harness::{Cluster, run_cluster};
+use crate::harness::{Cluster, run_configured_cluster};
 
 /// Runs `scenario` with one server in the default configuration, on a copy of `bucket`.
 fn run_on_bucket(bucket: &Bucket, scenario: impl AsyncFn(&mut Cluster)) {
-    run_cluster(0, async |cluster| {
+    run_on_configured_bucket(bucket, |_| {}, scenario);
+}
+
+fn run_on_configured_bucket(
+    bucket: &Bucket,
+    configure: fn(&mut snapdisk_server::ServerConfig),
+    scenario: impl AsyncFn(&mut Cluster),
+) {
+    run_configured_cluster(0, configure, async |cluster| {
         bucket.upload(cluster).await;
         bucket::open_layout(cluster).await.unwrap();
         let node = cluster.start_node(writer::SERVER_COUNT).await;
@@ -87,8 +97,9 @@ async fn detach_dead_gateway(cluster: &Cluster) {
 
 /// Reads every byte before and after a collection, and then writes on top of the old maps.
 fn verify_bucket(bucket: &Bucket, version: u16) {
-    let exports =
-        Vec::from_iter(EXPORTS.into_iter().chain((version >= 2).then_some(REPLICATED_EXPORT)));
+    let mut exports = EXPORTS.to_vec();
+    exports.extend((version >= 2).then_some(REPLICATED_EXPORT));
+    exports.extend(VERSION_4_EXPORTS.into_iter().filter(|_| version >= 4));
     run_on_bucket(bucket, async |cluster| {
         assert_eq!(run_check(cluster).await.problems, []);
         detach_dead_gateway(cluster).await;
@@ -119,6 +130,7 @@ fn verify_bucket(bucket: &Bucket, version: u16) {
         assert!(bucket.find_manifest("single-writer").settings.is_single_writer);
         verify_snapshot_hold(bucket);
         verify_write_hash(bucket);
+        version_4::verify_bucket(bucket);
     }
 }
 
@@ -191,7 +203,10 @@ fn fixture_of_every_version_is_read_collected_and_written() {
 
 #[test]
 fn fixture_of_the_current_version_has_every_kind_of_object() {
-    let bucket = Bucket::load_fixture(FORMAT_VERSION);
+    expect_every_kind_of_object(&Bucket::load_fixture(FORMAT_VERSION));
+}
+
+fn expect_every_kind_of_object(bucket: &Bucket) {
     for key_part in
         ["store/layout", "cluster/members/", "names/", "index/", "/pins/", "/working-set"]
     {
@@ -237,7 +252,9 @@ fn fixture_of_the_current_version_has_every_kind_of_object() {
 /// Keeps the writer usable for the fixture of the next version.
 #[test]
 fn bucket_of_this_release_has_the_content_of_the_fixtures() {
-    verify_bucket(&writer::write_bucket(), FORMAT_VERSION);
+    let bucket = writer::write_bucket();
+    expect_every_kind_of_object(&bucket);
+    verify_bucket(&bucket, FORMAT_VERSION);
 }
 
 #[test]

@@ -4,6 +4,7 @@
 use std::cell::RefCell;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use snapdisk_api::{
     CreateSnapshotRequest, CreateVolumeRequest, DeleteVolumeRequest, ForkVolumeRequest, RequestId,
     SetScheduleRequest, SnapshotSchedule,
@@ -11,12 +12,16 @@ use snapdisk_api::{
 use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_nbd::{Client, Command, Request};
+use snapdisk_runtime::Task;
 use snapdisk_server::{Server, ServerConfig};
 
 use super::bucket::{Bucket, open_layout};
 use super::content::*;
+use super::version_4::{self, MAINTENANCE_SERVER};
 use crate::gateway::snapshot_leases::{find_first_snapshot, open_link};
-use crate::harness::{BLOCK_BYTES, Cluster, get_write_back_name, run_configured_cluster};
+use crate::harness::{
+    BLOCK_BYTES, Cluster, disable_large_commits, get_write_back_name, run_configured_cluster,
+};
 use crate::replicated_takeover::connect_replicated_volume;
 
 pub const SERVER_COUNT: usize = 2;
@@ -28,28 +33,46 @@ const KILLED_SERVER: usize = 0;
 /// The servers with replica disks. Server `SERVER_COUNT` reads the finished fixture.
 const REPLICA_SERVERS: [usize; 3] = [3, 4, 5];
 
-fn shrink_structures(config: &mut ServerConfig) {
+/// The peer of `KILLED_SERVER`, which is killed with it.
+const PEER_SERVER: usize = 7;
+
+pub fn shrink_structures(config: &mut ServerConfig) {
     config.object_cache.page_slot_bits = 3;
     config.object_cache.segment_bytes = 1024;
     config.object_cache.table_page_entry_count = 2;
     config.engine.max_inline_batch_bytes = 32 << 10;
+    disable_large_commits(config);
     config.engine.log_index_interval = 4;
     config.maintenance.schedule.interval_seconds = 0;
     if REPLICA_SERVERS.iter().any(|index| config.name == format!("server-{index}")) {
         config.cluster.failure_domain = Some(config.name.clone());
     }
+    if config.name == format!("server-{MAINTENANCE_SERVER}") {
+        version_4::shorten_maintenance_intervals(config);
+    }
 }
 
 pub fn write_bucket() -> Bucket {
     let bucket = RefCell::new(None);
-    run_configured_cluster(SERVER_COUNT, shrink_structures, async |cluster| {
+    let foreign_backup = version_4::write_foreign_backup();
+    run_configured_cluster(0, shrink_structures, async |cluster| {
         open_layout(cluster).await.unwrap();
+        foreign_backup.upload(cluster).await;
+        cluster.nodes = vec![cluster.start_node(MAINTENANCE_SERVER).await];
+        version_4::write_compacted_volume(cluster).await;
+        stop_server(cluster, 0).await;
+        cluster.nodes = join_all((0..SERVER_COUNT).map(|index| cluster.start_node(index))).await;
+        cluster.sleep(3.0).await;
+        version_4::write_restore_and_backup_schedule(cluster).await;
         write_tombstone(cluster).await;
         write_base_volume(cluster).await;
+        version_4::write_tenant_volume(cluster).await;
+        version_4::write_workspace(cluster).await;
         write_tail(cluster).await;
         write_sector_sizes(cluster).await;
         write_single_writer_volume(cluster).await;
         write_leases_and_hold(cluster).await;
+        version_4::write_default_durability(cluster).await;
         write_log_and_crash(cluster).await;
         bucket.replace(Some(Bucket::download(cluster).await));
     });
@@ -81,13 +104,17 @@ async fn write_tombstone(cluster: &Cluster) {
     super::run_gc(cluster).await.unwrap();
 }
 
-async fn write_base_volume(cluster: &Cluster) {
+pub async fn create_volume(cluster: &Cluster, name: &str) {
     let request = CreateVolumeRequest {
-        name: "base".into(),
+        name: name.into(),
         size_bytes: VOLUME_SIZE_BYTES.into(),
         ..Default::default()
     };
     call_server(cluster, async |server, id| server.volumes.create_volume(id, request).await).await;
+}
+
+async fn write_base_volume(cluster: &Cluster) {
+    create_volume(cluster, "base").await;
     let schedule = Some(SnapshotSchedule { interval_seconds: 0, retention_seconds: 0 });
     let request = SetScheduleRequest { schedule };
     call_server(cluster, async |server, id| server.volumes.set_schedule(id, "base", request).await)
@@ -110,10 +137,14 @@ async fn write_base_volume(cluster: &Cluster) {
         client.read(block * u64::from(BLOCK_BYTES), BLOCK_BYTES).await.unwrap();
     }
     client.disconnect().await;
-    let shut_down = async |server: Server| server.shut_down().await;
-    cluster.nodes[STOPPED_SERVER].call(shut_down).await.unwrap();
-    cluster.kill_node(STOPPED_SERVER);
+    stop_server(cluster, STOPPED_SERVER).await;
     cluster.sleep(10.0).await;
+}
+
+async fn stop_server(cluster: &Cluster, index: usize) {
+    let shut_down = async |server: Server| server.shut_down().await;
+    cluster.nodes[index].call(shut_down).await.unwrap();
+    cluster.kill_node(index);
 }
 
 async fn write_tail(cluster: &mut Cluster) {
@@ -166,35 +197,54 @@ async fn write_leases_and_hold(cluster: &Cluster) {
     }
 }
 
-async fn write_log_and_crash(cluster: &Cluster) {
+async fn write_log_and_crash(cluster: &mut Cluster) {
+    cluster.nodes.push(cluster.start_node(PEER_SERVER).await);
+    cluster.sleep(5.0).await;
     fork_volume(cluster, Some("first"), "fork").await;
     let client = connect_write_back(cluster, KILLED_SERVER, "fork").await;
     write_patches(&client, FORK_CHECKPOINTED).await;
     create_snapshot(cluster, "fork", "checkpointed").await;
     write_patches(&client, FORK_LOGGED).await;
 
-    let network = cluster.network.get_host_network(GATEWAY_HOLDER);
-    let gateway = attach_gateway(cluster, "attached").await;
-    let listener = cluster.network.listen(GATEWAY_HOLDER, "socket");
-    let export_name = gateway.get_export_name();
-    let _gateway_task = cluster.runtime.spawn(async move { gateway.serve(&*listener).await });
-    let connection = network.connect("socket").await.unwrap();
-    let gateway_client = Client::connect(&cluster.runtime, connection, &export_name).await.unwrap();
+    cluster.move_volume("attached", KILLED_SERVER, KILLED_SERVER).await;
+    let config = create_gateway_config(cluster, "attached", GATEWAY_HOLDER);
+    let (_gateway, gateway_client, _task) = serve_gateway(cluster, GATEWAY_HOLDER, config).await;
     write_patches(&gateway_client, ATTACHED_LOGGED).await;
     cluster.kill_node(KILLED_SERVER);
+    cluster.kill_node(cluster.nodes.len() - 1);
+}
+
+pub fn create_gateway_config(cluster: &Cluster, target: &str, host: &str) -> GatewayConfig {
+    GatewayConfig::new(target, vec![cluster.nodes[0].name.clone()], host)
+}
+
+/// Returns the gateway, a client of its socket, and the task that serves that socket.
+pub async fn serve_gateway(
+    cluster: &Cluster,
+    host: &str,
+    config: GatewayConfig,
+) -> (NbdGateway, Client, Task<()>) {
+    let network = cluster.network.get_host_network(host);
+    let gateway =
+        NbdGateway::attach(cluster.runtime.clone(), network.clone(), config).await.unwrap();
+    let (served, listener) = (gateway.clone(), cluster.network.listen(host, host));
+    let task = cluster.runtime.spawn(async move { served.serve(&*listener).await });
+    let connection = network.connect(host).await.unwrap();
+    let client = Client::connect(&cluster.runtime, connection, &gateway.get_export_name()).await;
+    (gateway, client.unwrap(), task)
 }
 
 pub async fn attach_gateway(cluster: &Cluster, target: &str) -> NbdGateway {
     let network = cluster.network.get_host_network(GATEWAY_HOLDER);
-    let config = GatewayConfig::new(target, vec![cluster.nodes[0].name.clone()], GATEWAY_HOLDER);
+    let config = create_gateway_config(cluster, target, GATEWAY_HOLDER);
     NbdGateway::attach(cluster.runtime.clone(), network, config).await.unwrap()
 }
 
-async fn connect_write_back(cluster: &Cluster, server_index: usize, volume: &str) -> Client {
+pub async fn connect_write_back(cluster: &Cluster, server_index: usize, volume: &str) -> Client {
     cluster.connect(server_index, &get_write_back_name(&cluster.read_manifest(volume).await)).await
 }
 
-async fn create_snapshot(cluster: &Cluster, volume: &'static str, name: &str) {
+pub async fn create_snapshot(cluster: &Cluster, volume: &'static str, name: &str) {
     let request = CreateSnapshotRequest { name: name.into() };
     call_server(cluster, async move |server, id| {
         server.volumes.create_snapshot(id, volume, request).await
@@ -213,7 +263,7 @@ async fn fork_volume(cluster: &Cluster, snapshot: Option<&str>, name: &str) {
 }
 
 /// Runs an administration call with a new request identifier, and requires success.
-async fn call_server<T: Send + 'static, F>(
+pub async fn call_server<T: Send + 'static, F>(
     cluster: &Cluster,
     call: impl FnOnce(Server, RequestId) -> F,
 ) where

@@ -2,8 +2,12 @@
 
 use std::time::Duration;
 
-use snapdisk_api::{CreateSnapshotRequest, GatewayContact, RequestContext, RequestId};
+use snapdisk_api::{
+    CreateSnapshotRequest, GatewayContact, RequestContext, RequestId, UpdateVolumeRequest,
+};
 use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway, StartMode};
+use snapdisk_format::AttachmentId;
+use snapdisk_format::manifest::SectorSizeRecord::{Detected4096, Requested512, Requested4096};
 use snapdisk_format::manifest::write_loss::WriteLossId;
 use snapdisk_nbd::Client;
 use snapdisk_server::{Server, ServerConfig};
@@ -235,6 +239,75 @@ fn incoming_gateway_takes_over_at_the_detach_of_the_source() {
         incoming.expect_block(0, 1).await;
         incoming.gateway.detach().await.unwrap();
         assert_eq!(get_holder(cluster).await, None);
+    });
+}
+
+#[test]
+fn source_recognizes_its_handover_after_later_ones() {
+    run_cluster(3, async |cluster| {
+        let source = Host::attach_source(cluster).await;
+        source.process.pause();
+        for name in ["second", "third", "fourth"] {
+            Host::attach_incoming(cluster, name).await.write_block(0, 2).await;
+        }
+        source.process.resume();
+        assert_eq!(source.gateway.wait_until_failed().await, GatewayError::HandedOver);
+    });
+}
+
+#[test]
+fn changed_sector_size_prevents_the_handover() {
+    run_cluster(3, async |cluster| {
+        let source = Host::attach_source(cluster).await;
+        let incoming = Host::attach_incoming(cluster, "incoming").await;
+        // A kernel device of the incoming gateway sets the missing size.
+        incoming.gateway.record_sector_size(Detected4096).await.unwrap();
+        incoming.process.pause();
+        source.gateway.detach().await.unwrap();
+        let set_sector_size = async |server: Server| {
+            let request =
+                UpdateVolumeRequest { sector_size_bytes: Some(512), ..Default::default() };
+            server.volumes.update_volume(RequestId(1), "v0", request).await
+        };
+        cluster.nodes[0].call(set_sector_size).await.unwrap();
+        incoming.process.resume();
+        assert!(incoming.client.write(0, create_block(2)).await.is_err());
+        assert_eq!(get_holder(cluster).await, None);
+    });
+}
+
+#[test]
+fn incoming_gateway_cannot_change_the_sector_size_of_its_source() {
+    run_cluster(3, async |cluster| {
+        cluster.create_volume("v0").await;
+        let source = Host::attach_incoming(cluster, "source").await;
+        source.gateway.record_sector_size(Detected4096).await.unwrap();
+        let incoming = Host::attach_incoming(cluster, "incoming").await;
+        assert!(incoming.gateway.record_sector_size(Requested512).await.is_err());
+        incoming.gateway.record_sector_size(Requested4096).await.unwrap();
+        incoming.write_block(0, 1).await;
+    });
+}
+
+/// After a kill, a host can replace only the attachments whose identifiers it has saved.
+#[test]
+fn concurrent_attaches_use_only_their_supplied_identifiers() {
+    run_cluster(1, async |cluster| {
+        cluster.create_volume("v0").await;
+        let attach = async |id| {
+            let servers = vec![cluster.nodes[0].name.clone()];
+            let config = GatewayConfig {
+                attachment: Some(AttachmentId(id)),
+                is_forced: true,
+                ..GatewayConfig::new("v0", servers, "host")
+            };
+            let network = cluster.network.get_host_network("host");
+            NbdGateway::start(cluster.runtime.clone(), network, config, StartMode::Volatile).await
+        };
+        let results = futures::future::join_all([1, 2].map(attach)).await;
+        let attachment = cluster.read_manifest("v0").await.attachment.unwrap().position.attachment;
+        assert!(matches!(attachment, AttachmentId(1 | 2)), "{attachment} was not supplied");
+        assert!(results.iter().any(|it| matches!(it, Err(GatewayError::TokenChanged))));
     });
 }
 

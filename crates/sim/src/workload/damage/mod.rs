@@ -109,6 +109,7 @@ impl Round<'_> {
                 name: name.clone(),
                 size_bytes,
                 durability,
+                tenant: self.workload.find_encrypted_tenant(),
                 ..Default::default()
             };
             async move { server.volumes.create_volume(id, request).await }

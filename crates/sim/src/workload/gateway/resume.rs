@@ -41,6 +41,7 @@ impl Workload {
             }
             match self.restart_gateway(attachment).await {
                 Ok(()) => self.runtime.mark_coverage("gateway_resumed"),
+                Err(GatewayError::Detached) if is_detaching => return ControlFlow::Break(()),
                 Err(GatewayError::AttachmentEnded)
                     if is_detaching || self.may_have_ended(attachment) =>
                 {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use snapdisk_api::{CreateSnapshotRequest, DeleteVolumeRequest, GcRequest, PageRequest};
-use snapdisk_format::catalog::get_name_key;
+use snapdisk_format::catalog::{get_name_key, get_origin_marker_key};
 use snapdisk_format::envelope::{Record, VersionRecord};
 use snapdisk_format::keys;
 use snapdisk_store::{Operation, PutCondition, StoreBackend};
@@ -24,7 +24,14 @@ impl Round<'_> {
         self.create_overwritten_snapshot().await?;
         self.fork_snapshot().await?;
         let fork = cluster.store.find_manifest(&self.get_fork_name())?;
-        cluster.store.get_memory_store().delete(&fork.get_origin_pin()?.get_keys()).await.ok()?;
+        let pin = fork.get_origin_pin()?;
+        let mut pin_keys = Vec::from(pin.get_keys());
+        // A fork from before format version 4 has an origin marker instead of a child entry.
+        if !fork.has_child_entries {
+            self.read_marker(&get_origin_marker_key(fork.id, Some(pin))).await?;
+            pin_keys.push(pin.get_child_entry_key());
+        }
+        cluster.store.get_memory_store().delete(&pin_keys).await.ok()?;
         let manifest_key = keys::get_manifest_key(fork.id);
         if random.draw_bool(0.5) {
             cluster.damage.damage_object(&manifest_key, None).await;
@@ -62,6 +69,25 @@ impl Round<'_> {
         let is_listed =
             result.iter().flat_map(|page| &page.items).any(|it| it.name == SNAPSHOT_NAME);
         assert!(is_listed, "{name}@{SNAPSHOT_NAME} is lost with its manifest: {result:?}");
+        Some(())
+    }
+
+    /// A forced deletion fences the owner, although the manifest that names it is lost.
+    pub(super) async fn delete_without_manifest(&self) -> Option<()> {
+        let cluster = self.cluster;
+        let key = keys::get_manifest_key(cluster.store.find_manifest(&self.name)?.id);
+        cluster.damage.damage_object(&key, None).await;
+        let id = self.workload.allocate_request_id();
+        let deletion = cluster.call_api(|server| {
+            let (name, request) =
+                (self.name.clone(), DeleteVolumeRequest { with_snapshots: true, force: true });
+            async move { server.volumes.delete_volume(id, &name, request).await }
+        });
+        let result = deletion.await.result;
+        cluster.damage.repair_object(&key).await;
+        result.ok()?;
+        let write = self.client.write(0, create_block(NEW_VALUE)).await;
+        assert!(write.is_err(), "the deleted volume {} has acknowledged a write", self.name);
         Some(())
     }
 

@@ -75,6 +75,7 @@ impl Workload {
                 name: name.clone(),
                 size_bytes: VOLUME_BYTES.into(),
                 durability: Some(DurabilityClass::Replicated),
+                tenant: self.find_encrypted_tenant(),
                 ..Default::default()
             };
             async move { server.volumes.create_volume(id, request).await }

@@ -8,7 +8,7 @@ use snapdisk_sim_runtime::DiskImage;
 use snapdisk_volume::CommitMode;
 use snapdisk_workload::{BLOCK_BYTES, CheckedClient};
 
-use super::{BLOCK_COUNT, Round};
+use super::{BLOCK_COUNT, ObservedSet, Round};
 use crate::cluster::CrashKind;
 use crate::workload::{RETRY_DELAY, Workload};
 
@@ -32,7 +32,11 @@ impl Round<'_> {
             let set = self.find_set();
             // The owner learns of its set one response later than the store has it.
             runtime.sleep(RETRY_DELAY).await;
-            match (client, set) {
+            // After a move in that time, `node` only forwards the client, and may be a peer of the set.
+            let is_same_owner = |set: &ObservedSet| {
+                self.find_set().is_none_or(|next| next.members[0].name == set.members[0].name)
+            };
+            match (client, set.filter(is_same_owner)) {
                 (_, Some(set)) if set.members[0].name != node.name => node = set.members[0].clone(),
                 (Some(client), Some(_)) if self.write_block(&client).await => return client,
                 _ => {}

@@ -17,8 +17,11 @@ impl EntrySink for UnusedSink {
     fn accept_entry(&mut self, _: LogId, _: EntryNumber, _: Bytes) {}
 }
 
+/// Waits only for the uploads of logs. A start-up request that times out on a busy host leaves its
+/// staged upload to the hourly sweep.
 async fn wait_for_deletion_of_staged_uploads(mock: &Mutex<MockStore>) {
-    wait_until(|| !mock.lock().objects.keys().any(|key| key.starts_with("store/uploads/"))).await;
+    let is_staged = |key: &String| key.starts_with("store/uploads/") && key.contains("/logs/");
+    wait_until(|| !mock.lock().objects.keys().any(is_staged)).await;
 }
 
 async fn create_fenced_log(store: &Store) -> LogId {

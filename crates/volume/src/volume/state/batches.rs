@@ -106,7 +106,7 @@ impl State {
                 open
             }
             none => none.insert(OpenBatch {
-                batch: Arc::new(Batch::new(permit)),
+                batch: Arc::new(Batch::new(permit, self.key.clone())),
                 previous_sequence: self.applied.sequence,
                 byte_count: 0,
             }),

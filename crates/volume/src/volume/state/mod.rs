@@ -20,6 +20,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use snapdisk_blockmap::block_range::get_covering_blocks;
+use snapdisk_format::encryption::TenantKey;
 use snapdisk_format::log::BatchRecord;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{BlockIndex, EntryNumber, SegmentId, SegmentPosition, WriteSequence};
@@ -53,6 +54,8 @@ pub(super) struct State {
     manifest_stored_at: Instant,
     mark: mark::MarkState,
     overlay: Overlay,
+    /// The key of an encrypted volume. It is loaded before any session opens.
+    pub key: Option<Arc<TenantKey>>,
     is_replay_pending: bool,
     users: Users,
     write_cache: WriteCache,
@@ -144,6 +147,7 @@ impl State {
             manifest_stored_at: now,
             mark: Default::default(),
             overlay,
+            key: None,
             is_replay_pending: attachment.is_some_and(|attachment| attachment.is_replay_pending),
             users: Users::new(now),
             write_cache: WriteCache::new(&manifest),

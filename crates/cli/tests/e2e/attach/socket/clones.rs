@@ -7,10 +7,10 @@ use rustix::process::Signal;
 use serde_json::Value;
 use snapdisk_nbd::Client;
 
-use super::reload::start_previous_release;
+use super::reload::{attach_with_previous_release, start_previous_release};
 use super::{Attachment, CHUNK_BYTES, attach_volume, create_chunk, expect_chunk, write_chunk};
-use crate::attach::start_cluster;
-use crate::harness::{Cluster, run_command, wait_until};
+use crate::attach::{VOLUME, VOLUME_BYTES, start_cluster};
+use crate::harness::{Cluster, connect_nbd, run_command, wait_until};
 
 const DIVERGENCE_TEXT: &str = "cloned or restored with its memory";
 const CLONE_ARGUMENTS: &str = "work --socket s --state-dir clone-state --record-dir clone-records";
@@ -163,6 +163,52 @@ async fn copied_host_id_replaces_only_an_absent_gateway_whose_flush_then_fails()
     flush.await.unwrap_err();
     original.expect_failure("the attachment was ended").await;
     expect_chunk(&clone.connect_client().await, 0, 1).await;
+}
+
+/// Two copies of a gateway, which `start_gateway` starts, give the same number to different writes.
+async fn flush_through_both_copies(
+    mut cluster: Cluster,
+    start_gateway: impl AsyncFn(&Cluster, &str) -> Attachment,
+) {
+    let original = start_gateway(&cluster, "work --socket s").await;
+    let original_client = original.connect_client().await;
+    assert!(try_save_chunk(&original_client, 0, 1).await);
+    copy_state(&cluster).await;
+    let clone = start_gateway(&cluster, CLONE_ARGUMENTS).await;
+    let clone_client = clone.connect_client().await;
+    cluster.servers[0].process.kill();
+    let (is_original_saved, is_clone_saved, ()) = tokio::join!(
+        try_save_chunk(&original_client, 1, 2),
+        try_save_chunk(&clone_client, 2, 2),
+        cluster.servers[0].restart()
+    );
+    let reader = connect_nbd(&cluster.servers[0], VOLUME).await.unwrap();
+    for (index, is_saved) in [(1, is_original_saved), (2, is_clone_saved)] {
+        let data = reader.read(index * u64::from(CHUNK_BYTES), CHUNK_BYTES).await.unwrap();
+        assert!(!is_saved || data == create_chunk(2), "a flush succeeded over a lost write");
+    }
+}
+
+/// A limit: that release sends no hashes of its writes.
+#[tokio::test]
+#[should_panic(expected = "a flush succeeded over a lost write")]
+async fn cloned_gateway_of_the_previous_release_loses_no_flushed_write() {
+    flush_through_both_copies(start_cluster(1, "").await, async |cluster, arguments| {
+        let mut process = attach_with_previous_release(cluster, arguments);
+        let uri = process.wait_for_line("nbd+unix").await.parse().unwrap();
+        Attachment { process, uri }
+    })
+    .await;
+}
+
+/// A limit: that release stores no hashes of a gateway's writes.
+#[tokio::test]
+#[should_panic(expected = "a flush succeeded over a lost write")]
+async fn cloned_gateway_loses_no_flushed_write_on_a_server_of_the_previous_release() {
+    let mut cluster = Cluster::start(0).await;
+    cluster.add_server_of_release(Some("snapdisk-format-3")).await;
+    cluster.create_volume(VOLUME, VOLUME_BYTES).await;
+    flush_through_both_copies(cluster, attach_volume).await;
 }
 
 #[tokio::test]
