@@ -4,6 +4,7 @@
 use snapdisk_format::catalog::{IndexEntry, NameRecord, Pin, parse_volume_id};
 use snapdisk_format::envelope::{HEADER_LENGTH, Record, encode_frame};
 use snapdisk_format::log::LogState;
+use snapdisk_format::log::peer_set::{OwnerProcess, PeerSet};
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::working_set::WorkingSet;
 
@@ -15,6 +16,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     decode_record::<Manifest>(input);
     decode_record::<LogState>(input);
     decode_record::<NameRecord>(input);
+    decode_record::<OwnerProcess>(input);
+    decode_record::<PeerSet>(input);
     decode_record::<WorkingSet>(input);
     if let Ok(key) = str::from_utf8(input) {
         let _ = (IndexEntry::parse_key(key), IndexEntry::parse_cursor(key));

@@ -4,10 +4,12 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join;
 use snapdisk_api::{ApiError, validate_name};
 use snapdisk_blockmap::object_cache::ObjectCache;
 use snapdisk_catalog::schedule::validate_schedule;
 use snapdisk_format::{LogId, VolumeId};
+use snapdisk_log::fence::store_owner_process;
 use snapdisk_records::ObjectError;
 use snapdisk_replica::{ReplicaClient, ReplicaEnvironment};
 use snapdisk_runtime::{Runtime, Task};
@@ -355,7 +357,11 @@ async fn start_incarnation(
         slot.shard_index,
     )
     .await?;
-    add_member(store, engine.get_incarnation()).await.inspect_err(|_| engine.fence())?;
+    let incarnation = engine.get_incarnation();
+    let store_process = store_owner_process(runtime, store, incarnation.log);
+    try_join(add_member(store, incarnation), store_process)
+        .await
+        .inspect_err(|_| engine.fence())?;
     slot.delete_reservation(runtime, store);
     Ok(engine)
 }

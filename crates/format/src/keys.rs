@@ -51,6 +51,10 @@ pub fn get_peer_set_key(log: LogId) -> String {
     format!("logs/{log}/peer-set")
 }
 
+pub fn get_owner_process_key(log: LogId) -> String {
+    format!("logs/{log}/owner-process")
+}
+
 pub fn get_log_state_key(log: LogId) -> String {
     format!("logs/{log}/state")
 }

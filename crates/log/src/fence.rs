@@ -3,7 +3,8 @@
 //! See `models/peer-confirmations.pml`.
 
 use futures::future::BoxFuture;
-use snapdisk_format::log::peer_set::{FenceStatus, PeerSet};
+use snapdisk_format::envelope::Record;
+use snapdisk_format::log::peer_set::{FenceStatus, OwnerProcess, PeerSet};
 use snapdisk_format::log::{LogPhase, LogState};
 use snapdisk_format::{LogId, keys};
 use snapdisk_records::{ObjectError, SwapOutcome, read_record};
@@ -49,7 +50,7 @@ pub enum FenceError {
 #[derive(Clone, Debug)]
 pub enum UnfencedSet {
     Known(PeerSet),
-    /// The log state and the set's record are both damaged.
+    /// The log state is damaged, and the set's record is damaged too or was never stored.
     Unknown,
 }
 
@@ -74,6 +75,25 @@ pub async fn find_unfenced_set(
         Ok(None) => Ok(state.is_rebuilt.then_some(UnfencedSet::Unknown)),
         Err(error) if error.is_damage() => Ok(Some(UnfencedSet::Unknown)),
         Err(error) => Err(error),
+    }
+}
+
+/// Records that this process owns `log`. Must return before the owner acquires a volume.
+pub async fn store_owner_process(
+    runtime: &Runtime,
+    store: &Store,
+    log: LogId,
+) -> Result<(), ObjectError> {
+    let key = keys::get_owner_process_key(log);
+    let record = OwnerProcess { process: runtime.describe_process() };
+    Ok(store.create_immutable(&key, record.encode(&key)).await?)
+}
+
+/// Returns the description of the process that owns `log`, or `None` if its record is damaged.
+pub async fn read_owner_process(store: &Store, log: LogId) -> Result<Option<String>, ObjectError> {
+    match read_record::<OwnerProcess>(store, &keys::get_owner_process_key(log)).await {
+        Err(error) if error.is_damage() => Ok(None),
+        result => Ok(result?.map(|record| record.value.process)),
     }
 }
 

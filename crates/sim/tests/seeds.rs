@@ -10,8 +10,6 @@ use snapdisk_sim::runner::mutation::Mutations;
 const SIMULATOR_PATH: &str = env!("CARGO_BIN_EXE_snapdisk-sim");
 /// The same on every machine, so that the result does not depend on the number of cores.
 const SEED_COUNT: u64 = 1000;
-/// Shows a known issue. Any change of the random draws changes which seeds do.
-const SEED_WITH_DAMAGED_FIRST_STATE: u64 = 595;
 
 /// Returns the first word of each line that is not a comment.
 fn parse_list(text: &str) -> impl Iterator<Item = &str> {
@@ -35,25 +33,11 @@ fn run_seeds(seeds: impl Iterator<Item = u64> + Send) -> BatchReport {
 
 #[test]
 fn seeds_pass_and_reach_the_rare_branches() {
-    let report = run_seeds((0..SEED_COUNT).filter(|&seed| seed != SEED_WITH_DAMAGED_FIRST_STATE));
+    let report = run_seeds(0..SEED_COUNT);
     let required_counters = parse_list(include_str!("required-counters.txt"));
     let unreached: Vec<_> =
         required_counters.filter(|name| !report.counters.contains_key(*name)).collect();
     assert!(unreached.is_empty(), "no seed reached {unreached:?}");
-}
-
-/// A server crashes before it has stored its first peer set, and its log state is damaged.
-#[test]
-#[should_panic(expected = "the recovery waits for declare-lost")]
-fn seed_with_a_damaged_state_before_the_first_peer_set_passes() {
-    let seed = SEED_WITH_DAMAGED_FIRST_STATE.to_string();
-    let arguments = ["--seed", &seed, "--log", "warn"];
-    let output = Command::new(SIMULATOR_PATH).args(arguments).output().unwrap();
-    let log = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-    let symptoms = ["the recovery from damage timed out", "previous owner may still be serving it"];
-    let has_symptoms = symptoms.iter().all(|symptom| log.contains(symptom));
-    assert!(!has_symptoms, "the recovery waits for declare-lost");
-    assert!(output.status.success(), "{log}");
 }
 
 #[test]

@@ -14,6 +14,7 @@ use snapdisk_format::log::peer_set::{FenceStatus, SetMember};
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_log::fence::{
     FenceError, FencePurpose, SetFencer, UnfencedSet, find_unfenced_set, raise_fence_status,
+    read_owner_process,
 };
 use snapdisk_log::rebuild::read_or_rebuild_log_state;
 use snapdisk_log::takeover::read_log_state;
@@ -233,8 +234,10 @@ impl Fencer {
             // A log without a member entry has been reclaimed, and so needs no fence.
             Some(UnfencedSet::Unknown) => {
                 let members = self.membership.refresh_members().await?;
+                // The exit of the owner is a fence for any set. An empty description proves no exit.
+                let process = read_owner_process(&self.node.store, log).await?.unwrap_or_default();
                 members.iter().find(|member| member.log == log).map(|owner| Target {
-                    members: vec![SetMember { server: owner.clone(), process: String::new() }],
+                    members: vec![SetMember { server: owner.clone(), process }],
                     may_have_peers: true,
                 })
             }

@@ -32,6 +32,18 @@ pub struct SetMember {
     pub process: String,
 }
 
+/// The process that writes a log. It is stored before the log's first volume is acquired, so it
+/// identifies the owner even if no record of a peer set exists.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnerProcess {
+    /// See [`SetMember::process`].
+    pub process: String,
+}
+
+impl Record for OwnerProcess {
+    const MAGIC: [u8; 4] = *b"SDOP";
+}
+
 /// Whether the peer set of a log that is no longer `Open` can still confirm replies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum FenceStatus {

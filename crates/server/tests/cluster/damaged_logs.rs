@@ -243,9 +243,8 @@ fn server_replaces_its_lost_member_entry() {
     });
 }
 
-/// Without the record of its peer set, nothing identifies the process of the log's owner.
+/// Without the record of its peer set, only `owner-process` identifies the process of the log's owner.
 #[test]
-#[should_panic(expected = "the restarted owner did not prove its earlier exit")]
 fn restarted_owner_needs_no_declaration_after_the_loss_of_its_state_before_its_first_set() {
     run_cluster(2, async |cluster| {
         prepare_volume(cluster).await;
@@ -257,10 +256,30 @@ fn restarted_owner_needs_no_declaration_after_the_loss_of_its_state_before_its_f
         cluster.damage_object(snapdisk_format::keys::get_peer_set_key(log), Damage::Missing).await;
         cluster.nodes[0] = cluster.start_node(0).await;
         cluster.sleep(70.0).await;
-        if let Err(error) = recover_volume(cluster, 1).await {
-            assert!(error.message.contains("declare-lost"), "{error}");
-            panic!("the restarted owner did not prove its earlier exit: {error}");
-        }
+        recover_volume(cluster, 1).await.unwrap();
+        expect_block(cluster, "v0", 3).await;
+    });
+}
+
+/// A paused owner may still have peers, and no other process can prove its exit.
+#[test]
+fn paused_owner_without_a_record_of_its_set_blocks_the_recovery_until_it_is_restarted() {
+    run_cluster(2, async |cluster| {
+        prepare_volume(cluster).await;
+        write_block(cluster, 3).await;
+        let log = get_owner_log(cluster).await;
+        cluster.nodes[0].process.pause();
+        cluster.sleep(0.2).await;
+        cluster.damage_object(get_log_state_key(log), Damage::Corrupt).await;
+        cluster.damage_object(snapdisk_format::keys::get_peer_set_key(log), Damage::Missing).await;
+        cluster.sleep(70.0).await;
+        let error = recover_volume(cluster, 1).await.unwrap_err();
+        assert!(error.message.contains("declare-lost"), "{error}");
+
+        cluster.kill_node(0);
+        cluster.nodes[0] = cluster.start_node(0).await;
+        cluster.sleep(10.0).await;
+        recover_volume(cluster, 2).await.unwrap();
         expect_block(cluster, "v0", 3).await;
     });
 }
