@@ -168,9 +168,7 @@ async fn seal_log(
     };
     let mut end = skip_entries(state.stored_end);
     if state.is_rebuilt {
-        // Any gap may be the result of trimming, so only an earlier seal precedes the last entry.
-        let last = entry_sizes.keys().copied().take_while(is_entry).last();
-        end = last.map_or(EntryNumber(0), |last| last.add_entries(1));
+        end = skip_entries(find_rebuilt_stored_end(store, log, &entry_sizes).await?);
     }
     // A gap is normally an entry that was still in flight. If a later entry says that it was
     // stored, the store has lost it, and a seal there would silently drop saved writes.
@@ -192,6 +190,25 @@ async fn seal_log(
         end = end.add_entries(1);
     }
     Ok(end)
+}
+
+/// Returns the `stored_end` that replaces that of a lost state. A gap below it may be the result of trimming,
+/// and the log's server may yet fill a later one. See `models/rebuilt-logs.pml`.
+async fn find_rebuilt_stored_end(
+    store: &Store,
+    log: LogId,
+    entry_sizes: &BTreeMap<EntryNumber, u64>,
+) -> Result<EntryNumber, ObjectError> {
+    let entries = entry_sizes.iter().take_while(|&(_, &size)| size != SEAL_LENGTH);
+    let Some((&last, &size)) = entries.last() else { return Ok(EntryNumber(0)) };
+    // An earlier takeover has found each entry below its seal.
+    if entry_sizes.values().any(|&size| size == SEAL_LENGTH) {
+        return Ok(last);
+    }
+    match read_entry_metadata(store, log, last, size, false).await {
+        Err(error) if error.is_damage() && !error.is_unproven_damage() => Ok(last),
+        result => Ok(result?.stored_end),
+    }
 }
 
 /// Returns the first of `numbers` that the last entry does not show to be stored, or their end.

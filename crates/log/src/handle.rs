@@ -42,6 +42,9 @@ pub struct Log {
     /// The earliest time from which the wait of a ready source counts, if one had a prior wait.
     pub(crate) wait_start: Watch<Option<Instant>>,
     pub(crate) recent_entries: Mutex<RecentEntries>,
+    /// The number of an entry without batches, which lets an idle log trim all of its data. The request
+    /// is obsolete once another entry has that number.
+    pub(crate) empty_entry_request: Watch<Option<EntryNumber>>,
     /// The trim point, and since when a source has held it.
     pub(crate) held_trim_point: Mutex<Option<(EntryNumber, Instant)>>,
     pub trim_holds: TrimHolds,
@@ -72,6 +75,7 @@ impl Log {
             ready_sources: Watch::default(),
             wait_start: Watch::default(),
             recent_entries: Mutex::default(),
+            empty_entry_request: Watch::default(),
             held_trim_point: Mutex::default(),
             trim_holds: TrimHolds::default(),
             progress: Mutex::default(),

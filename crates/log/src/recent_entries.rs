@@ -12,13 +12,11 @@ pub(crate) struct RecentEntries {
     stored_end: EntryNumber,
     /// The `stored_end` of the last entry that was built.
     summarized_end: EntryNumber,
-    in_flight_count: usize,
 }
 
 impl RecentEntries {
     /// Returns the `stored_end` and the `summaries` of the next entry.
     pub fn start_entry(&mut self) -> (EntryNumber, Vec<EntrySummary>) {
-        self.in_flight_count += 1;
         let start = std::mem::replace(&mut self.summarized_end, self.stored_end);
         let summaries = self.summaries.iter().filter(|summary| summary.number >= start);
         (self.stored_end, summaries.cloned().collect())
@@ -26,7 +24,6 @@ impl RecentEntries {
 
     /// Records that the oldest entry in flight is stored. `proven_end` is its `stored_end`.
     pub fn finish_entry(&mut self, proven_end: EntryNumber, records: &[BatchRecord]) {
-        self.in_flight_count -= 1;
         self.summaries.retain(|summary| summary.number >= proven_end);
         let last_sequences =
             BTreeMap::from_iter(records.iter().map(|record| (record.volume, record.last_sequence)));
@@ -43,14 +40,14 @@ impl RecentEntries {
         self.summaries.front().map(|summary| summary.number)
     }
 
-    /// Trimming up to the result leaves no entry, or a last one whose `stored_end` covers the trimmed
-    /// ones. So a takeover does not seal at a trimmed entry, even from the first version of the state.
+    /// Trimming up to the result leaves the last stored entry, and those that it does not prove. Without
+    /// the log state, only they show a takeover where to seal. See `models/rebuilt-logs.pml`.
     pub fn limit_trim_point(&self, trim_point: EntryNumber) -> EntryNumber {
-        match self.summaries.front() {
-            Some(first) if trim_point < self.stored_end || self.in_flight_count > 0 => {
-                trim_point.min(first.number)
-            }
-            _ => trim_point,
-        }
+        self.find_proven_end().map_or(trim_point, |proven_end| trim_point.min(proven_end))
+    }
+
+    /// Reports whether an entry that [`Self::limit_trim_point`] keeps has a batch.
+    pub fn has_batches(&self) -> bool {
+        self.summaries.iter().any(|summary| !summary.last_sequences.is_empty())
     }
 }

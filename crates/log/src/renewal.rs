@@ -114,9 +114,12 @@ pub(crate) fn create_next_state(log: &Log, current: &LogState) -> Option<LogStat
         peer_set: current.peer_set.clone(),
         ..*current
     };
-    let max_trim_point = log.recent_entries.lock().limit_trim_point(next.trim_point);
-    next.trim_point = next.trim_point.min(max_trim_point.max(current.trim_point));
-    update_trimmed_ranges(log, &sources, &mut next);
+    let is_idle = next.trim_point == stored_end;
+    if is_idle && log.recent_entries.lock().has_batches() {
+        log.empty_entry_request.update(|number| *number = Some(stored_end));
+    }
+    next.trim_point = log.recent_entries.lock().limit_trim_point(next.trim_point);
+    update_trimmed_ranges(log, &sources, is_idle, &mut next);
     next.advance_version(&log.runtime);
     Some(next)
 }

@@ -15,13 +15,15 @@ const HOLD_CLEANUP_COUNT: u32 = 12;
 const MIN_RANGE_LENGTH: u64 = 4;
 
 /// Updates the ranges of `next`, whose `stored_end` was read before `sources` was listed.
+/// `is_idle` means that no source needs a stored entry.
 pub(crate) fn update_trimmed_ranges(
     log: &Log,
     sources: &[(VolumeId, Arc<dyn RecordSource>)],
+    is_idle: bool,
     next: &mut LogState,
 ) {
     next.trimmed_ranges.retain(|range| range.end > next.trim_point);
-    if !is_trim_point_held(log, next) {
+    if !is_trim_point_held(log, next, is_idle) {
         return;
     }
     // As for the trim point, the last entry must remain, and must prove that these were stored.
@@ -38,9 +40,9 @@ pub(crate) fn update_trimmed_ranges(
     }
 }
 
-fn is_trim_point_held(log: &Log, state: &LogState) -> bool {
+fn is_trim_point_held(log: &Log, state: &LogState, is_idle: bool) -> bool {
     let (mut held, now) = (log.held_trim_point.lock(), log.runtime.now());
-    held.take_if(|(number, _)| *number != state.trim_point || *number == state.stored_end);
+    held.take_if(|(number, _)| *number != state.trim_point || is_idle);
     let (_, since) = *held.get_or_insert((state.trim_point, now));
     now - since >= log.config.cleanup_interval * HOLD_CLEANUP_COUNT
 }

@@ -28,6 +28,10 @@ pub(crate) trait EntryQueue: Send + Sync {
     /// Returns the batches of entry `number` and the end of their records, unless there are none.
     fn take_entry(&self, number: EntryNumber) -> Option<(Vec<SourcedBatch>, RecordNumber)>;
 
+    /// Assigns no batch to entry `number`, and returns the end of the earlier entries' records. Returns
+    /// `None` if that entry already has a batch.
+    fn take_empty_entry(&self, number: EntryNumber) -> Option<RecordNumber>;
+
     /// The writer no longer reads the blocks of the records below `end`.
     fn mark_records_encoded(&self, _end: RecordNumber) {}
 
@@ -44,6 +48,10 @@ impl EntryQueue for Log {
     fn take_entry(&self, number: EntryNumber) -> Option<(Vec<SourcedBatch>, RecordNumber)> {
         let batches = self.append_batches(number);
         (!batches.is_empty()).then(|| (batches, self.get_positions().appended))
+    }
+
+    fn take_empty_entry(&self, _number: EntryNumber) -> Option<RecordNumber> {
+        Some(self.get_positions().appended)
     }
 }
 
@@ -95,12 +103,14 @@ pub(crate) async fn write_entries(
     loop {
         let has_capacity =
             uploads.len() < log.config.max_entries_in_flight && upload_bytes < max_upload_bytes;
-        tokio::select! {
+        let next_number = writer.next_number;
+        let entry = tokio::select! {
             biased;
             Some(result) = uploads.next() => match result {
                 Ok::<Entry, _>(entry) => {
                     upload_bytes -= entry.bytes.len();
                     writer.complete_entry(entry);
+                    None
                 }
                 Err(Fenced) => return log.get_lease().fence(),
             },
@@ -108,11 +118,15 @@ pub(crate) async fn write_entries(
                 if result.is_err() {
                     return;
                 }
-                if let Some(entry) = writer.build_entry().await {
-                    upload_bytes += entry.bytes.len();
-                    uploads.push_back(upload_entry(&log, &store, entry));
-                }
+                writer.build_entry().await
             }
+            () = log.empty_entry_request.wait_until(|number| *number == Some(next_number)) => {
+                writer.build_empty_entry().await
+            }
+        };
+        if let Some(entry) = entry {
+            upload_bytes += entry.bytes.len();
+            uploads.push_back(upload_entry(&log, &store, entry));
         }
     }
 }
@@ -165,7 +179,6 @@ impl<Q: EntryQueue> Writer<'_, Q> {
         let (ready_at, start) = (self.ready_at.take(), log.runtime.now());
         let (batches, end) = self.queue.take_entry(number)?;
         log.runtime.record_stage(Stage::EntryWait, ready_at.unwrap_or(start));
-        self.next_number = number.add_entries(1);
         let payload_bytes: u64 = batches.iter().map(|(_, batch)| batch.get_inline_bytes()).sum();
         // Waiting cannot make full entries larger.
         let backoff_factor = match payload_bytes < log.config.entry_bytes {
@@ -173,7 +186,28 @@ impl<Q: EntryQueue> Writer<'_, Q> {
             false => 1.0,
         };
         self.pacer.record_entry(start, payload_bytes, backoff_factor);
+        let entry = self.encode_entry(batches, payload_bytes, end).await;
+        log.runtime.record_stage(Stage::EntryEncoding, start);
+        Some(entry)
+    }
 
+    /// The entry is not paced, so the next commit is sent as early as without it.
+    async fn build_empty_entry(&mut self) -> Option<Entry> {
+        *self.log.empty_entry_request.lock() = None;
+        let end = self.queue.take_empty_entry(self.next_number)?;
+        self.log.runtime.mark_coverage("empty_log_entry_built");
+        Some(self.encode_entry(Vec::new(), 0, end).await)
+    }
+
+    /// Assigns the next number to `batches`, whose records end at `end`.
+    async fn encode_entry(
+        &mut self,
+        batches: Vec<SourcedBatch>,
+        payload_bytes: u64,
+        end: RecordNumber,
+    ) -> Entry {
+        let (log, number) = (self.log, self.next_number);
+        self.next_number = number.add_entries(1);
         let object = ObjectId::LogEntry { log: log.get_id(), number };
         let mut builder =
             ObjectBuilder::new(object, payload_bytes as usize, log.config.is_compression_enabled);
@@ -196,8 +230,7 @@ impl<Q: EntryQueue> Writer<'_, Q> {
             index: if has_index { std::mem::take(&mut self.unindexed) } else { Vec::new() },
         };
         let bytes = metadata.finish_entry(builder);
-        log.runtime.record_stage(Stage::EntryEncoding, start);
-        Some(Entry { number, bytes, stored_end, batches, records: metadata.batches, end })
+        Entry { number, bytes, stored_end, batches, records: metadata.batches, end }
     }
 
     fn complete_entry(&mut self, entry: Entry) {

@@ -134,6 +134,15 @@ impl Backlog {
         Some(((start.0..end.0).map(RecordNumber).map(take_batch).collect(), end))
     }
 
+    /// Skips entry `number` and returns the end of all records, unless that entry has a batch.
+    pub fn take_empty_entry(&mut self, number: EntryNumber) -> Option<RecordNumber> {
+        assert_eq!(number, self.first_entry, "entries must be taken in order");
+        self.entries.is_empty().then(|| {
+            self.first_entry = number.add_entries(1);
+            self.get_end()
+        })
+    }
+
     pub fn mark_records_encoded(&mut self, end: RecordNumber) {
         self.encoded.end = end;
     }

@@ -388,6 +388,10 @@ impl EntryQueue for Committer {
         self.state.lock().backlog.take_entry(self.log.get_id(), number)
     }
 
+    fn take_empty_entry(&self, number: EntryNumber) -> Option<RecordNumber> {
+        self.state.lock().backlog.take_empty_entry(number)
+    }
+
     fn mark_records_encoded(&self, end: RecordNumber) {
         self.state.lock().backlog.mark_records_encoded(end);
     }

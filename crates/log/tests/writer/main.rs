@@ -119,7 +119,8 @@ fn trimming_keeps_needed_and_retained_entries() {
         source.state.lock().retained_entries.push(EntryNumber(1));
         assert_eq!(get_result().await, (EntryNumber(3), 3, vec![source.volume]));
         fixture.log.remove_source(source.volume);
-        assert_eq!(get_result().await, (EntryNumber(5), 0, vec![]));
+        // Only an empty entry 5 remains.
+        assert_eq!(get_result().await, (EntryNumber(5), 1, vec![]));
     });
 }
 

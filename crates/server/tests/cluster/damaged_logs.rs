@@ -1,6 +1,7 @@
 //! Corrupt or lost log entries, log states, spills and member entries.
 
 mod last_entries;
+mod replaced_owner;
 mod wrong_bodies;
 
 use snapdisk_api::{ApiError, ErrorCode, RequestId};

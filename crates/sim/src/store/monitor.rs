@@ -19,7 +19,7 @@ use snapdisk_emulator::MemoryStore;
 use snapdisk_format::catalog::{IndexEntry, parse_volume_id};
 use snapdisk_format::cluster::{COPY_RECORD_KEY, CopyRecord};
 use snapdisk_format::envelope::Record;
-use snapdisk_format::log::{LogPhase, LogState, SEAL_LENGTH};
+use snapdisk_format::log::{EntrySummary, LogPhase, LogState, SEAL_LENGTH};
 use snapdisk_format::manifest::{Manifest, Schedule, Snapshot, VolumeState};
 use snapdisk_format::replication::ReplicaMember;
 use snapdisk_format::root::Root;
@@ -198,8 +198,14 @@ impl MonitoredStore {
             if let Some(volume) = parse_volume_id(key) {
                 *key == keys::get_manifest_key(volume)
                     && state.manifests[&volume].manifest.state == VolumeState::Tombstone
-            } else if keys::parse_object_key(keys::get_original_key(key)).is_some() {
-                *size_bytes == SEAL_LENGTH
+            } else if let Some(ObjectId::LogEntry { log, number }) =
+                keys::parse_object_key(keys::get_original_key(key))
+            {
+                // An open log keeps its last entry, which must have no batch.
+                let last_entries = [EntrySummary { number, last_sequences: BTreeMap::new() }];
+                let is_last =
+                    |it: &LogState| it.phase == LogPhase::Open && it.summaries == last_entries;
+                *size_bytes == SEAL_LENGTH || state.log_states.get(&log).is_some_and(is_last)
             } else {
                 IndexEntry::parse_key(key).is_none()
             }

@@ -8,6 +8,7 @@ mod handover;
 mod lost_objects;
 mod pauses;
 mod peer_sets;
+mod rebuilt_logs;
 mod shutdown;
 mod single_writer;
 mod snapshot_holds;
@@ -76,6 +77,7 @@ pub enum Interleaving {
     ShutdownWithoutUploads,
     ShutdownWithoutPage,
     LostStateAndEntry,
+    LostStateOfPausedOwner,
     RevertedState,
     StoppedClock,
     PeerSetPause,
@@ -141,7 +143,12 @@ impl Interleaving {
         Self::ShutdownWithoutPage,
     ];
     /// These leave a whole log damaged, as [`Self::LostReplayedEntry`] does, so no round follows.
-    const FINAL: [Self; 3] = [Self::LostEarlierEntry, Self::LostStateAndEntry, Self::RevertedState];
+    const FINAL: [Self; 4] = [
+        Self::LostEarlierEntry,
+        Self::LostStateAndEntry,
+        Self::LostStateOfPausedOwner,
+        Self::RevertedState,
+    ];
 }
 
 /// Starts with [`OLD_VALUE`] saved in the first block of the volume `name`.
@@ -215,6 +222,7 @@ impl Workload {
             Interleaving::ShutdownWithoutUploads => round.shut_down_without_uploads().await,
             Interleaving::ShutdownWithoutPage => round.shut_down_without_page().await,
             Interleaving::LostStateAndEntry => round.lose_state_and_entry().await,
+            Interleaving::LostStateOfPausedOwner => round.lose_state_of_paused_owner().await,
             Interleaving::RevertedState => round.revert_state_and_lose_entry().await,
             Interleaving::StoppedClock => round.read_after_clock_stop().await,
             Interleaving::PeerSetPause => round.read_after_peer_set_pause().await,

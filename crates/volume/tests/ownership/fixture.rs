@@ -4,16 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use snapdisk_blockmap::object_cache::{ObjectCache, ObjectCacheConfig};
 use snapdisk_emulator::{FaultConfig, FaultyStore, MemoryStore};
-use snapdisk_format::log::LogPhase;
+use snapdisk_format::log::{EntryMetadata, LogPhase};
 use snapdisk_format::manifest::{GatewayPosition, Manifest, VolumeState, WriteHash};
 use snapdisk_format::{LogId, VolumeId, WriteSequence, keys};
 use snapdisk_log::takeover::{close_log, read_log_state};
 use snapdisk_records::swap_record;
 use snapdisk_runtime::Runtime;
 use snapdisk_sim_runtime::{Process, Simulation};
-use snapdisk_store::{Store, StoreConfig};
+use snapdisk_store::{Store, StoreBackend, StoreConfig};
 use snapdisk_volume::volume::{Session, SessionKind, VolumeError, Write, WriteData};
 use snapdisk_volume::{Engine, EngineConfig};
 
@@ -106,12 +107,15 @@ impl Fixture {
         self.start_server("replacement").await
     }
 
+    /// Omits the last entry if it is the empty one of an idle log.
     pub fn list_log_entries(&self, log: LogId) -> Vec<String> {
-        self.objects
-            .list_objects(&keys::get_log_entry_prefix(log))
-            .into_iter()
-            .map(|object| object.key)
-            .collect()
+        let objects = self.objects.list_objects(&keys::get_log_entry_prefix(log));
+        let mut keys = Vec::from_iter(objects.into_iter().map(|object| object.key));
+        keys.pop_if(|key| {
+            let bytes = self.objects.get(key, None).now_or_never().unwrap().unwrap().bytes;
+            EntryMetadata::decode_suffix(key, &bytes).is_ok_and(|it| it.batches.is_empty())
+        });
+        keys
     }
 }
 

@@ -1,0 +1,38 @@
+# A replaced owner committed past the seal of its rebuilt log
+
+**Found by** an independent test, by a model.
+
+**How it showed.** An idle owner was paused with a stopped clock, and the store lost its log state. The others rebuilt and closed the log, and
+`volume recover` opened the volume. The owner resumed and acknowledged a FUA write, which no later read returned.
+
+**Cause.** A commit's only proof of ownership is that its entry has no seal. Without the state, a takeover sealed after the last listed entry, and three
+histories made that the wrong number:
+
+| History | Seal | The owner's next entry |
+|---|---|---|
+| An idle log has trimmed all of its 3 entries. | 0 | 3 |
+| The same, and a late duplicate has recreated entry 0. | 1 | 3 |
+| Entry 1 is in flight, and entry 2 is stored. | 3 | 1, after which it acknowledges both |
+
+A gateway's flush takes the same path, and a test in virtual time showed the same loss for it.
+
+| Option | Verdict |
+|---|---|
+| Read the log state after each commit, or after the first one of an idle log | A round trip more. A concurrent read proves nothing, since the whole takeover can fit between it and the PUT. |
+| Store the next number in a further object before the last entry is deleted | A collector of the previous release deletes whatever is below the trim point, so the trim point would have to wait for that object. It needs a new key. |
+| Seal the successor of each listed entry | It needs no read, but a later takeover takes the lowest seal for the end. It does not help an empty log. |
+| Never trim the last entry | Every release respects that. But up to 5 MiB of a deleted volume's data would stay until the server's next commit. |
+| **The same, and an idle log appends an empty entry** | Chosen. No format changes. |
+
+Only the last was built.
+
+**Fix.** The trim point never passes the `stored_end` of the last stored entry. A takeover of a rebuilt log takes that value from the highest entry, and seals
+the first gap from there on, as it does with an intact state. `models/rebuilt-logs.pml` has both rules.
+
+**Cost.** No commit has a further request. A log sends two PUTs when its last batch has been checkpointed, and deletes that batch one renewal later.
+Two objects of under 100 bytes stay for each running log.
+
+**What remains.** If the store loses the state and both objects of the last entry, nothing shows the number. `rebuilt_log_is_sealed_after_the_loss_of_its_last_entry_and_its_copy`
+is expected to fail. An owner of the previous release still trims all of its entries.
+
+**Tests.** `damaged_logs/replaced_owner.rs`, the simulator's round `lose_state_of_paused_owner`, and the mutations `last-entry-trimmed` and `gap-of-rebuilt-log-not-sealed`.
