@@ -257,14 +257,14 @@ async fn stop_frontend<F: Frontend>(mut frontend: F) -> State<F> {
     State::Detaching(frontend, Ok(()))
 }
 
-/// Abandons `detach` at the next stop request.
+/// Abandons `detach` at the second stop request, also if no request has started it.
 async fn run_detach(
     supervisor: &dyn Supervisor,
     detach: impl Future<Output = Result<()>>,
 ) -> Result<()> {
     tokio::select! {
         result = detach => result.map_err(|cause| HostError::AttachmentFailed(cause.into())),
-        () = supervisor.wait_for_stop_request() => Err(HostError::InterruptedDetach),
+        () = supervisor.wait_for_abort_request() => Err(HostError::InterruptedDetach),
     }
 }
 

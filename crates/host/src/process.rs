@@ -9,7 +9,6 @@ use std::os::fd::BorrowedFd;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use rustix::process::{Signal, getpid, kill_process};
 use snapdisk_attach::kernel::{
     CommandFactory, DeviceError, DeviceIdentity, DeviceOperation, protect_from_memory_reclaim,
 };
@@ -18,7 +17,7 @@ pub use self::agent::run_agent;
 pub use self::inheritance::is_dry_run;
 use self::signals::PendingSignals;
 use crate::attach::{AttachOptions, run_attachment};
-use crate::error::{HostError, IoContext, Result};
+use crate::error::{HostError, Result};
 use crate::supervisor::{Inheritance, ReadyReport, Supervisor};
 
 /// Runs the only attachment of this process. SIGTERM and SIGINT stop it, and a reload replaces the
@@ -30,6 +29,7 @@ pub async fn run_only_attachment(
     let protection = if options.socket.is_none() { protect_from_memory_reclaim() } else { Ok(()) };
     let supervisor = ProcessSupervisor {
         signals: PendingSignals::install()?,
+        signal_count: tokio::sync::Mutex::new(0),
         protection_error: Mutex::new(protection.err()),
         report_ready,
     };
@@ -38,20 +38,30 @@ pub async fn run_only_attachment(
 
 struct ProcessSupervisor<'a> {
     signals: PendingSignals,
+    /// The signals that have been read. No reload starts after the first.
+    signal_count: tokio::sync::Mutex<u32>,
     protection_error: Mutex<Option<DeviceError>>,
     report_ready: &'a (dyn Fn(ReadyReport) + Sync),
+}
+
+impl ProcessSupervisor<'_> {
+    async fn wait_for_signal_count(&self, min_count: u32) {
+        let mut signal_count = self.signal_count.lock().await;
+        while *signal_count < min_count {
+            self.signals.wait_for_signal().await;
+            *signal_count += 1;
+        }
+    }
 }
 
 #[async_trait]
 impl Supervisor for ProcessSupervisor<'_> {
     async fn wait_for_stop_request(&self) {
-        self.signals.wait_for_signal().await;
+        self.wait_for_signal_count(1).await;
     }
 
-    /// Sends a signal, because that stays pending across the `exec` of a reload.
-    fn request_stop(&self) -> Result<()> {
-        kill_process(getpid(), Signal::TERM)
-            .with_context(|| "cannot send SIGTERM to this process".into())
+    async fn wait_for_abort_request(&self) {
+        self.wait_for_signal_count(2).await;
     }
 
     fn report_ready(&self, report: ReadyReport) {

@@ -15,11 +15,11 @@ use crate::error::{HostError, Result};
 /// locking and `exec`. A process with several attachments gives each its own supervisor.
 #[async_trait]
 pub trait Supervisor: Sync {
-    /// Consumes one stop request. The first starts a detach, and the second abandons it. Cancel-safe.
+    /// Returns at once from the first stop request on, which starts a detach. Cancel-safe.
     async fn wait_for_stop_request(&self);
 
-    /// Adds a stop request.
-    fn request_stop(&self) -> Result<()>;
+    /// Returns at once from the second stop request on, which abandons the detach. Cancel-safe.
+    async fn wait_for_abort_request(&self);
 
     /// Fails if the attachment may only be resumed. Called if no saved state can be.
     fn check_new_attachment(&self) -> Result<()> {
@@ -64,7 +64,7 @@ impl dyn Supervisor + '_ {
         }
     }
 
-    /// Fails at the second stop request. A single one is pending again after `step`.
+    /// Fails at the second stop request. A single one takes effect after `step`.
     pub(crate) async fn defer_stop_request<T>(
         &self,
         step: impl Future<Output = Result<T>>,
@@ -76,9 +76,11 @@ impl dyn Supervisor + '_ {
             () = self.wait_for_stop_request() => {}
         }
         tracing::info!("completing the attach in order to detach; a second signal exits at once");
-        let output = self.run_until_stop_request(step).await?;
-        self.request_stop()?;
-        Ok(output)
+        tokio::select! {
+            biased;
+            result = step => result,
+            () = self.wait_for_abort_request() => Err(HostError::InterruptedStart("gateway")),
+        }
     }
 }
 

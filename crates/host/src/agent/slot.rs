@@ -48,8 +48,7 @@ pub(super) struct SlotStatus {
     pub registration: Registration,
     pub phase: Phase,
     pub transfer: Transfer,
-    pub is_stop_pending: bool,
-    /// Every wait for a stop request returns at once.
+    /// A forced `DELETE` has given up the detach.
     pub is_abandoned: bool,
 }
 
@@ -93,7 +92,6 @@ impl Slot {
         Self {
             span: tracing::error_span!(parent: None, "attachment", name = %registration.name),
             status: Watch::new(SlotStatus {
-                is_stop_pending: registration.is_detaching,
                 registration,
                 phase,
                 transfer: Transfer::None,
@@ -134,7 +132,7 @@ impl Slot {
     pub fn start_detach(&self) {
         self.status.update(|status| {
             if !status.registration.is_detaching && !matches!(status.phase, Phase::Ended(_)) {
-                (status.registration.is_detaching, status.is_stop_pending) = (true, true);
+                status.registration.is_detaching = true;
                 self.save_registration(&status.registration);
             }
         });
@@ -173,17 +171,15 @@ impl Slot {
 impl Supervisor for Slot {
     /// A resume completes before the detach, since only that saves the retained writes.
     async fn wait_for_stop_request(&self) {
-        let take_request = |status: &mut SlotStatus| {
+        let is_requested = |status: &SlotStatus| {
             let is_resuming = matches!(status.phase, Phase::Resuming { .. });
-            let is_due = !is_resuming && std::mem::take(&mut status.is_stop_pending);
-            (is_due || status.is_abandoned).then_some(())
+            (status.registration.is_detaching && !is_resuming) || status.is_abandoned
         };
-        self.status.wait_for(take_request).await;
+        self.status.wait_until(is_requested).await;
     }
 
-    fn request_stop(&self) -> Result<()> {
-        self.status.update(|status| status.is_stop_pending = true);
-        Ok(())
+    async fn wait_for_abort_request(&self) {
+        self.status.wait_until(|status| status.is_abandoned).await;
     }
 
     fn check_new_attachment(&self) -> Result<()> {

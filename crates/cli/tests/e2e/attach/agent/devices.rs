@@ -1,14 +1,28 @@
 //! An agent with mounted kernel devices.
 
+use serde_json::json;
+
+use crate::attach::device::GuestGateway;
 use crate::attach::resume::{WAIT_FOR_PROGRESS, start_load, stop_and_check_load};
 use crate::attach::{Fault, VOLUME_BYTES, inject_fault, start_cluster};
-use crate::harness::Guest;
+use crate::harness::{Cluster, Guest, connect_nbd};
 use crate::kernel::EXT4;
 
 /// Defines `call_agent METHOD NAME`.
 const CALL_AGENT: &str = "call_agent() {
     curl -sS --fail-with-body --unix-socket /run/api -X $1 http://agent/v1/attachments/$2
 }";
+
+async fn start_agent(guest: &Guest, cluster: &Cluster, arguments: &str) {
+    let addresses: Vec<_> = cluster.servers.iter().map(|it| it.nbd_address.as_str()).collect();
+    let script = format!(
+        "snapdisk host serve --listen /run/api {arguments} --server {} &>>agent.log &
+        echo $! >agent.pid
+        until curl -s --unix-socket /run/api http://agent/healthz; do sleep 0.1; done",
+        addresses.join(",")
+    );
+    guest.run_script(&script).await;
+}
 
 async fn attach_device(guest: &Guest, name: &str) -> String {
     let text = guest.run_script(&format!("{CALL_AGENT}; call_agent PUT {name}")).await;
@@ -21,13 +35,7 @@ async fn ext4_survives_kills_restarts_and_reloads_of_the_agent() {
     let guest = Guest::boot().await;
     let mut cluster = start_cluster(2, "").await;
     cluster.create_volume("second", VOLUME_BYTES).await;
-    let start_agent = format!(
-        "snapdisk host serve --listen /run/api --memory-limit 16M --server {},{} &>>agent.log &
-        echo $! >agent.pid
-        until curl -s --unix-socket /run/api http://agent/healthz; do sleep 0.1; done",
-        cluster.servers[0].nbd_address, cluster.servers[1].nbd_address
-    );
-    guest.run_script(&start_agent).await;
+    start_agent(&guest, &cluster, "--memory-limit 16M").await;
     let (device, second_device) =
         tokio::join!(attach_device(&guest, "work"), attach_device(&guest, "second"));
     start_load(&guest, &device, &EXT4).await;
@@ -49,7 +57,7 @@ async fn ext4_survives_kills_restarts_and_reloads_of_the_agent() {
         if round == 2 {
             inject_fault(&mut cluster, Fault::Kill).await;
         }
-        guest.run_script(&start_agent).await;
+        start_agent(&guest, &cluster, "--memory-limit 16M").await;
     }
     assert_eq!(attach_device(&guest, "work").await, device);
     stop_and_check_load(&guest, &device, &EXT4).await;
@@ -65,4 +73,47 @@ async fn ext4_survives_kills_restarts_and_reloads_of_the_agent() {
             for name in data-?; do cmp $name second/$name; done"
         ))
         .await;
+}
+
+/// Leaves `/dev/nbd0` with a detach that no stop request has started, and that waits for the store.
+async fn disconnect_device_during_outage(guest: &Guest, cluster: &Cluster) {
+    cluster.set_store_faults(json!({ "is_unavailable": true, "key_substring": "/entries/" })).await;
+    guest
+        .run_script(
+            "echo saved | dd of=/dev/nbd0 bs=4K conv=sync oflag=direct status=none
+            nbd-client -d /dev/nbd0; sleep 1",
+        )
+        .await;
+}
+
+async fn expect_saved_write(cluster: &Cluster) {
+    let client = connect_nbd(&cluster.servers[0], "work").await.unwrap();
+    assert_eq!(client.read(0, 5).await.unwrap(), "saved");
+}
+
+#[tokio::test]
+async fn first_delete_awaits_a_detach_that_a_disconnect_has_started() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    start_agent(&guest, &cluster, "--api-timeout 10s").await;
+    assert_eq!(attach_device(&guest, "work").await, "/dev/nbd0");
+    disconnect_device_during_outage(&guest, &cluster).await;
+    let output = guest.try_run_script(&format!("{CALL_AGENT}; call_agent DELETE work")).await;
+    assert!(output.text.contains("and continues"), "{output:?}");
+    cluster.set_store_faults(json!({})).await;
+    guest.run_script(&format!("{CALL_AGENT}; until call_agent DELETE work; do sleep 1; done")).await;
+    expect_saved_write(&cluster).await;
+}
+
+#[tokio::test]
+async fn first_signal_awaits_a_detach_that_a_disconnect_has_started() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, "work --device /dev/nbd0").await;
+    disconnect_device_during_outage(&guest, &cluster).await;
+    guest.run_script("kill $(<gateway.pid); sleep 1").await;
+    cluster.set_store_faults(json!({})).await;
+    gateway.wait_for_exit().await;
+    assert_eq!(guest.run_script("cat gateway.exit").await, "0\n");
+    expect_saved_write(&cluster).await;
 }
