@@ -49,6 +49,7 @@ async fn packaged_server_starts_with_its_configuration_file_and_notifies_systemd
     extract.current_dir(directory).args(["--extract", package.trim(), "root"]);
     run_command(extract).await.expect_success();
     assert!(directory.join("root/lib/udev/rules.d/90-snapdisk-nbd.rules").is_file());
+    assert!(directory.join("root/usr/lib/snapdisk/prepare-shutdown").is_file());
 
     let ports = PortRange::reserve();
     let create_command = |arguments: &[&str]| {
@@ -91,6 +92,50 @@ async fn packaged_server_starts_with_its_configuration_file_and_notifies_systemd
     wait_for_notification().await;
     let uri = gateway.wait_for_line("nbd+unix").await;
     run_qemu_io(&uri, &["write -P 1 0 4k", "read -P 1 0 4k"]).await.expect_success();
+}
+
+/// Replaces systemd's commands. The listing with index N is the file `jobs-N`, or else `jobs`.
+const MOCK_COMMANDS: &str = r#"
+systemctl() {
+  [ "$1" = list-jobs ] || { echo "$SYSTEM_STATE"; return; }
+  index=$(wc -l <listings); echo >>listings
+  cat "jobs-$index" 2>/dev/null || cat jobs
+}
+export -f systemctl
+systemd-notify() { echo "$1" >>notifications; }
+export -f systemd-notify
+: >listings
+bash "$0" /dev/missing
+wc -l <listings"#;
+
+/// `scripts/test-package` tests the same command under systemd.
+#[tokio::test]
+async fn gateway_units_stop_after_the_other_units_at_a_shutdown() {
+    let (directory, packaging) = (tempfile::tempdir().unwrap(), get_repository().join("packaging"));
+    for name in ["snapdisk-host", "snapdisk-attach@"] {
+        let unit = std::fs::read_to_string(packaging.join(format!("systemd/{name}.service")));
+        let unit = unit.unwrap();
+        let first_command = unit.lines().find(|line| line.starts_with("ExecStop="));
+        assert!(first_command.is_some_and(|it| it.contains("/prepare-shutdown")), "{name}");
+        assert!(!unit.contains("snapdisk-server.service"), "a restart of {name} would wait");
+    }
+    let gateway_jobs = "1 snapdisk-host.service stop running\n\
+        2 snapdisk-attach@work.service stop running\n3 network.target stop waiting\n";
+    let user_states = ["running", "running", "waiting", "running", "running"];
+    for (index, state) in user_states.into_iter().enumerate() {
+        let jobs = format!("{gateway_jobs}4 database.service stop {state}\n");
+        std::fs::write(directory.path().join(format!("jobs-{index}")), jobs).unwrap();
+    }
+    std::fs::write(directory.path().join("jobs"), gateway_jobs).unwrap();
+    for (system_state, expected_count) in [("running", 0), ("stopping", user_states.len() + 2)] {
+        let mut command = Command::new("bash");
+        command.args(["-c", MOCK_COMMANDS]).arg(packaging.join("prepare-shutdown"));
+        command.current_dir(&directory).env("MAINPID", "1").env("SYSTEM_STATE", system_state);
+        let listing_count = run_command(command).await.expect_success();
+        assert_eq!(listing_count.trim(), expected_count.to_string(), "{system_state}");
+    }
+    let notifications = std::fs::read_to_string(directory.path().join("notifications")).unwrap();
+    assert_eq!(notifications.matches("EXTEND_TIMEOUT_USEC=").count(), user_states.len() + 1);
 }
 
 /// Runs the unit's command with a socket instead of a device.
