@@ -12,5 +12,8 @@
 
 **Cost.** The attach of a snapshot reads the mount tables of more processes.
 
-**Limits.** If all listed processes have exited, as in a namespace that only a bind mount retains, the resume still needs `--device`.
-`snapshot_device_is_resumed_after_all_processes_of_its_sandbox_have_exited` is expected to fail.
+**A namespace without processes.** A bind mount or a descriptor can retain a namespace after all listed processes have exited. Either one also retains the namespace's inode, whose
+creation time a later namespace with the same number cannot have. The gateway keeps that inode open, and saves its time. `snapshot_device_is_resumed_after_all_processes_of_its_sandbox_have_exited` fails without that.
+
+**Limits.** If only later processes retain the namespace, the kernel frees the inode with the gateway, and the resume still needs `--device`.
+`snapshot_device_is_resumed_in_a_sandbox_with_only_later_processes` is expected to fail. Linux 6.11 has a unique identifier for mount namespaces, which was not tried.

@@ -5,6 +5,7 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use snapdisk_attach::ResumeState;
@@ -80,10 +81,36 @@ impl StateRoot {
         let describe = || format!("cannot use --state-dir {}", root.display());
         let mut builder = tempfile::Builder::new();
         builder.prefix(&prefix).permissions(fs::Permissions::from_mode(0o700));
-        let path = builder.tempdir_in(&root).with_context(describe)?.keep();
-        let lock = File::open(&path).with_context(describe)?;
-        lock.lock().with_context(describe)?;
-        Ok(StateDirectory { path, lock })
+        self.remove_unrecorded_directories(&prefix)?;
+        loop {
+            let path = builder.tempdir_in(&root).with_context(describe)?.keep();
+            // Another attach of `target` can remove the directory until this one has locked it.
+            let lock = match File::open(&path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                result => result.with_context(describe)?,
+            };
+            lock.lock().with_context(describe)?;
+            if path.try_exists().with_context(describe)? {
+                return Ok(StateDirectory { path, lock });
+            }
+        }
+    }
+
+    /// Removes the directories with `prefix` whose processes were killed before their first record.
+    /// Such a process has requested no attachment, and has had no client.
+    fn remove_unrecorded_directories(&self, prefix: &str) -> Result<()> {
+        let is_unrecorded =
+            |path: &Path| matches!(path.join(RECORD_FILE_NAME).try_exists(), Ok(false));
+        for path in self.list_matches(|name| name.starts_with(prefix))? {
+            if is_unrecorded(&path)
+                && let Ok(Some(directory)) = StateDirectory::try_lock(&path)
+                && is_unrecorded(&path)
+                && let Err(error) = directory.remove()
+            {
+                tracing::debug!("{error}");
+            }
+        }
+        Ok(())
     }
 
     /// Whoever can write to the directory could make a gateway replay any data.
@@ -133,13 +160,18 @@ pub struct StateRecord {
 pub struct MountNamespace {
     /// Not unique over time: the kernel gives that of an ended namespace to the next one.
     pub inode: u64,
+    /// The creation time of the inode, which lasts while any descriptor or bind mount refers to it.
+    #[serde(default)]
+    pub inode_time: Option<SystemTime>,
     /// The ids and start times of its oldest processes.
     pub processes: Vec<(i32, u64)>,
 }
 
 impl MountNamespace {
     pub fn is_same_namespace(&self, other: &Self) -> bool {
-        self.inode == other.inode && self.processes.iter().any(|it| other.processes.contains(it))
+        let has_same_inode_time = self.inode_time.is_some() && self.inode_time == other.inode_time;
+        let has_common_process = self.processes.iter().any(|it| other.processes.contains(it));
+        self.inode == other.inode && (has_same_inode_time || has_common_process)
     }
 }
 

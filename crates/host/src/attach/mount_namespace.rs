@@ -1,6 +1,8 @@
 //! Distinguishes the sandboxes of one host that share a state directory.
 
+use std::fs::File;
 use std::os::unix::fs::MetadataExt;
+use std::sync::LazyLock;
 
 use procfs::process::{Process, all_processes};
 
@@ -9,8 +11,13 @@ use crate::state::MountNamespace;
 /// Limits the size of the state record, and the number of mount tables to read.
 const MAX_PROCESS_COUNT: usize = 64;
 
+/// It stays open, so that a descriptor or bind mount that retains the namespace shares its inode.
+static NAMESPACE_FILE: LazyLock<Option<File>> =
+    LazyLock::new(|| File::open("/proc/self/ns/mnt").ok());
+
 pub fn identify_mount_namespace() -> Option<MountNamespace> {
-    let inode = std::fs::metadata("/proc/self/ns/mnt").ok()?.ino();
+    let metadata = NAMESPACE_FILE.as_ref()?.metadata().ok()?;
+    let (inode, inode_time) = (metadata.ino(), metadata.modified().ok());
     // A mount belongs to one namespace. Unlike another process's `ns/mnt`, the list is readable
     // without a capability.
     let list_mount_ids = |process: procfs::ProcResult<Process>| {
@@ -23,5 +30,5 @@ pub fn identify_mount_namespace() -> Option<MountNamespace> {
     processes.sort_by_key(|&(id, start_time)| (start_time, id));
     let is_member = |id| list_mount_ids(Process::new(id)).any(|it| it == mount_id);
     let members = processes.into_iter().filter(|&(id, _)| is_member(id));
-    Some(MountNamespace { inode, processes: members.take(MAX_PROCESS_COUNT).collect() })
+    Some(MountNamespace { inode, inode_time, processes: members.take(MAX_PROCESS_COUNT).collect() })
 }

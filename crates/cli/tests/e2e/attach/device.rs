@@ -497,21 +497,18 @@ async fn snapshot_device_is_resumed_after_the_oldest_process_of_its_sandbox_has_
     guest.run_script(&script).await;
 }
 
-/// An open bug: only a listed process distinguishes a namespace from a later one with its inode.
-#[tokio::test]
-#[should_panic(expected = "the resume was refused in the device's own sandbox")]
-async fn snapshot_device_is_resumed_after_all_processes_of_its_sandbox_have_exited() {
+/// `retain_namespace` must keep the namespace of the only process `first.pid`, and set `path` to it.
+async fn resume_in_retained_namespace(retain_namespace: &str) {
     let guest = Guest::boot().await;
     let cluster = start_cluster(1, "").await;
     cluster.run_cli("snapshot create work@one").await.expect_success();
     let (program, address) = ("unshare --mount snapdisk", &cluster.servers[0].nbd_address);
     GuestGateway::attach_with_program(&guest, program, "first", address, "work@one").await;
-    // File descriptor 9 retains the namespace after the exit of its only process.
     let script = format!(
-        "exec 9</proc/$(<first.pid)/ns/mnt; kill -KILL $(<first.pid)
+        "{retain_namespace}; kill -KILL $(<first.pid)
         until [[ -s first.exit ]]; do sleep 0.1; done
         (
-            nsenter --mount=/proc/self/fd/9 snapdisk attach work@one --server {address} || true
+            nsenter --mount=$path snapdisk attach work@one --server {address} || true
             touch second.exited
         ) >second.device 2>second.log &
         until [[ -s second.device || -e second.exited ]]; do sleep 0.1; done
@@ -524,6 +521,20 @@ async fn snapshot_device_is_resumed_after_all_processes_of_its_sandbox_have_exit
     );
     assert!(log.contains("resumed the attachment"), "{log}");
     guest.run_script("cmp first.device second.device").await;
+}
+
+#[tokio::test]
+async fn snapshot_device_is_resumed_after_all_processes_of_its_sandbox_have_exited() {
+    resume_in_retained_namespace("exec 9</proc/$(<first.pid)/ns/mnt; path=/proc/self/fd/9").await;
+}
+
+/// An open bug: nothing that the state lists distinguishes this namespace from a later one with its inode.
+#[tokio::test]
+#[should_panic(expected = "the resume was refused in the device's own sandbox")]
+async fn snapshot_device_is_resumed_in_a_sandbox_with_only_later_processes() {
+    let script = "nsenter --mount --target $(<first.pid) sleep 1000 &>/dev/null &
+        until [[ $(</proc/$!/comm) == sleep ]]; do sleep 0.1; done; path=/proc/$!/ns/mnt";
+    resume_in_retained_namespace(script).await;
 }
 
 #[tokio::test]
