@@ -41,6 +41,8 @@ pub enum StartMode {
     Resumable(Box<dyn SharedMemory>),
     /// The attachment of a process that has ended, with the memory that it has left.
     Resume(ResumeState, Box<dyn SharedMemory>),
+    /// The result of [`ResumeState::describe_unused_attachment`], in order to detach it.
+    ResumeUnused(ResumeState),
 }
 
 impl<C: Completion + Send + 'static> Gateway<C> {
@@ -54,7 +56,7 @@ impl<C: Completion + Send + 'static> Gateway<C> {
         mode: StartMode,
     ) -> Result<Self, GatewayError> {
         let saved_state = match &mode {
-            StartMode::Resume(state, _) => Some(state.clone()),
+            StartMode::Resume(state, _) | StartMode::ResumeUnused(state) => Some(state.clone()),
             _ => None,
         };
         if let Some(state) = &saved_state {
@@ -63,7 +65,7 @@ impl<C: Completion + Send + 'static> Gateway<C> {
         config.validate()?;
         let is_resumed = saved_state.is_some();
         let checksum_seed = match &mode {
-            StartMode::Volatile => 0,
+            StartMode::Volatile | StartMode::ResumeUnused(_) => 0,
             StartMode::Resumable(_) => runtime.random_u64(),
             StartMode::Resume(state, _) => state.checksum_seed,
         };
@@ -265,7 +267,7 @@ fn open_ring(
     write_buffer_bytes: u32,
 ) -> Result<Option<(WriteRing, Recovered)>, GatewayError> {
     let (memory, is_new) = match mode {
-        StartMode::Volatile => return Ok(None),
+        StartMode::Volatile | StartMode::ResumeUnused(_) => return Ok(None),
         StartMode::Resumable(memory) => (memory, true),
         StartMode::Resume(_, memory) => (memory, false),
     };

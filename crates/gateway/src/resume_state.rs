@@ -47,6 +47,35 @@ pub enum ClusterMatch {
 }
 
 impl ResumeState {
+    /// Returns a state for `attachment` of the volume `config.target`, whose process has died before
+    /// it had saved one. It has no export name, so it must get no client.
+    pub async fn describe_unused_attachment(
+        runtime: Runtime,
+        network: Arc<dyn Network>,
+        config: &GatewayConfig,
+        attachment: AttachmentId,
+    ) -> Result<Self, GatewayError> {
+        let cluster = Cluster::new(runtime.clone(), network, config);
+        let (call, timeout) =
+            (Call::Resolve { target: config.target.clone() }, config.attach_timeout);
+        let resolve = cluster.call_any_server::<Resolved>(&config.servers, &call);
+        let resolved = runtime.timeout(timeout, resolve).await.map_err(|_| {
+            GatewayError::AttachTimeout { timeout, last_error: cluster.get_last_error() }
+        })??;
+        Ok(Self {
+            export: Export::Volume { volume: resolved.volume, attachment },
+            export_name: String::new(),
+            has_default_name: false,
+            is_single_writer: false,
+            write_buffer_bytes: config.write_buffer_bytes,
+            checksum_seed: 0,
+            servers: resolved.servers,
+            cluster_log: None,
+            confirmed_hold: None,
+            handover_source: None,
+        })
+    }
+
     /// Returns the export that the cluster knew when the state was saved.
     pub fn get_current_export(&self) -> Export {
         select_current_export(self.export, self.handover_source)

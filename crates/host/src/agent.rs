@@ -55,6 +55,14 @@ pub struct Agent {
     is_stopping: AtomicBool,
 }
 
+/// The attachment that a `PUT` has found or started, and which has not ended.
+enum SlotSelection {
+    Matching(Arc<Slot>),
+    Detaching(Arc<Slot>),
+    /// See [`slot::SlotStatus::is_interrupted_start`].
+    Interrupted(Arc<Slot>),
+}
+
 impl Agent {
     pub(crate) async fn open(
         config: AgentConfig,
@@ -75,7 +83,8 @@ impl Agent {
         &self.registry.directory
     }
 
-    /// Continues the attachments of the previous process, except those in `suspended_names`.
+    /// Continues the attachments of the previous process, except those in `suspended_names`. It repeats
+    /// no `PUT` of a volume, whose caller may have attached it elsewhere or deleted it since.
     pub(crate) fn resume_attachments(
         self: &Arc<Self>,
         mut inheritances: BTreeMap<String, Inheritance>,
@@ -84,10 +93,7 @@ impl Agent {
         for registration in self.registry.load_registrations()? {
             let name = registration.name.clone();
             let inheritance = inheritances.remove(&name);
-            let phase = match registration.report {
-                Some(_) => Phase::Resuming { has_inheritance: inheritance.is_some() },
-                None => Phase::Attaching,
-            };
+            let phase = Phase::Resuming { has_inheritance: inheritance.is_some() };
             let options = match suspended_names.contains(&name) {
                 true => Err(convert_error(&HostError::RepeatedPanic)),
                 false => self.create_options(&name, &registration.get_resume_request()),
@@ -109,11 +115,13 @@ impl Agent {
     ) -> Result<ReadyReport, ApiError> {
         let put = async {
             loop {
-                let slot = self.find_or_start_slot(name, &request)?;
-                if !slot.status.lock().registration.is_detaching {
-                    return slot.wait_until_ready().await;
+                match self.find_or_start_slot(name, &request)? {
+                    SlotSelection::Matching(slot) => return slot.wait_until_ready().await,
+                    SlotSelection::Detaching(slot) => drop(slot.wait_until_ended().await),
+                    SlotSelection::Interrupted(slot) => {
+                        slot.status.wait_until(|status| !status.is_interrupted_start()).await;
+                    }
                 }
-                slot.wait_until_ended().await.ok();
             }
         };
         timeout(self.config.call_timeout, put).await.map_err(|_| self.create_timeout_error(name))?
@@ -216,12 +224,11 @@ impl Agent {
         Arc::new(Slot::new(registration, phase, self.registry.clone(), self.device_support))
     }
 
-    /// Returns an attachment that has not ended: the equivalent of `request`, or one that detaches.
     fn find_or_start_slot(
         self: &Arc<Self>,
         name: &str,
         request: &AttachmentRequest,
-    ) -> Result<Arc<Slot>, ApiError> {
+    ) -> Result<SlotSelection, ApiError> {
         let options = self.create_options(name, request)?;
         let mut slots = self.slots.lock();
         let mut report = None;
@@ -230,8 +237,12 @@ impl Agent {
             let existing = &status.registration;
             if matches!(status.phase, Phase::Ended(_)) {
                 report.clone_from(&existing.report);
-            } else if existing.is_detaching || existing.request.is_equivalent(request) {
-                return Ok(slot.clone());
+            } else if existing.is_detaching {
+                return Ok(SlotSelection::Detaching(slot.clone()));
+            } else if status.is_interrupted_start() {
+                return Ok(SlotSelection::Interrupted(slot.clone()));
+            } else if existing.request.is_equivalent(request) {
+                return Ok(SlotSelection::Matching(slot.clone()));
             } else {
                 let body = serde_json::json!(existing.request);
                 let message = format!("{name} is attached with another request: {body}");
@@ -251,13 +262,15 @@ impl Agent {
             return Err(ApiError::new(ErrorCode::InUse, message));
         }
         let (name, request) = (name.to_owned(), request.clone());
-        let registration = Registration { name, request, report, is_detaching: false };
+        let registration =
+            Registration { name, request, report, is_detaching: false, has_ended_cleanly: false };
         self.registry.save_registration(&registration).map_err(|error| convert_error(&error))?;
         let slot = self.create_slot(registration.clone(), Phase::Attaching);
         slots.insert(registration.name, slot.clone());
         drop(slots);
         let result = self.start_thread(&slot, options, None);
-        result.inspect_err(|error| self.end_attachment(&slot, Err(error.clone()))).map(|()| slot)
+        result.inspect_err(|error| self.end_attachment(&slot, Err(error.clone())))?;
+        Ok(SlotSelection::Matching(slot))
     }
 
     fn start_thread(
@@ -270,21 +283,38 @@ impl Agent {
             (self.clone(), slot.clone(), self.executors.select_executor());
         let run = move || {
             let _span = slot.span.enter();
-            let result = match executor.block_on(run_attachment(&options, &*slot, inheritance)) {
-                // The previous process has sent the detach.
-                Err(HostError::EndedBeforeResume)
-                    if slot.status.lock().registration.is_detaching =>
-                {
-                    Ok(())
-                }
-                result => result.map_err(|error| convert_error(&error)),
-            };
-            agent.end_attachment(&slot, result);
+            let result = executor.block_on(agent.run_slot(&slot, &options, inheritance));
+            agent.end_attachment(&slot, result.map_err(|error| convert_error(&error)));
         };
         let result = std::thread::Builder::new().name("attachment".to_owned()).spawn(run);
         result.map(drop).map_err(|error| {
             ApiError::new(ErrorCode::LimitExceeded, format!("cannot start a thread: {error}"))
         })
+    }
+
+    /// Succeeds only after a detach or a handover.
+    async fn run_slot(
+        &self,
+        slot: &Slot,
+        options: &AttachOptions,
+        inheritance: Option<Inheritance>,
+    ) -> Result<()> {
+        let result = run_attachment(options, slot, inheritance).await;
+        let (registration, is_resuming) = {
+            let status = slot.status.lock();
+            (status.registration.clone(), matches!(status.phase, Phase::Resuming { .. }))
+        };
+        // A snapshot has no writes to lose.
+        let is_clean = registration.has_ended_cleanly
+            || (registration.is_detaching && registration.is_snapshot());
+        match result {
+            Err(HostError::EndedBeforeResume) if is_clean => {}
+            result => result?,
+        }
+        if is_resuming && let Err(error) = self.free_endpoint(slot).await {
+            tracing::warn!("{error}");
+        }
+        Ok(())
     }
 
     /// A failed attachment stays in the table if clients may have used it.
@@ -308,10 +338,8 @@ impl Agent {
     async fn discard_attachment(self: &Arc<Self>, slot: Arc<Slot>) -> Result<(), ApiError> {
         let (agent, runtime) = (self.clone(), tokio::runtime::Handle::current());
         let discard = move || {
-            let Registration { name, request, report, .. } =
-                slot.status.lock().registration.clone();
-            let location = request.socket.or(report.and_then(|it| it.device).map(Into::into));
-            runtime.block_on(agent.config.inventory.free_attachment(&name, location.as_deref()))?;
+            runtime.block_on(agent.free_endpoint(&slot))?;
+            let name = slot.status.lock().registration.name.clone();
             let mut slots = agent.slots.lock();
             if slots.get(&name).is_some_and(|it| Arc::ptr_eq(it, &slot)) {
                 agent.registry.remove_registration(&name);
@@ -321,6 +349,13 @@ impl Agent {
         };
         let result = tokio::task::spawn_blocking(discard).await;
         result.expect("a panic ends the program").map_err(|error| convert_error(&error))
+    }
+
+    /// Removes what a process has left of the attachment `slot`, which must not be running.
+    async fn free_endpoint(&self, slot: &Slot) -> Result<()> {
+        let Registration { name, request, report, .. } = slot.status.lock().registration.clone();
+        let location = request.socket.or(report.and_then(|it| it.device).map(Into::into));
+        self.config.inventory.free_attachment(&name, location.as_deref()).await
     }
 
     fn create_timeout_error(&self, name: &str) -> ApiError {

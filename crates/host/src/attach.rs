@@ -14,6 +14,7 @@ mod discovery;
 mod export_record;
 mod frontend;
 mod gateway_config;
+mod interrupted_start;
 mod mount_namespace;
 mod options;
 mod saved_state;
@@ -23,7 +24,7 @@ mod state_search;
 mod temporary_files;
 
 use snapdisk_attach::kernel::DeviceError;
-use snapdisk_attach::{GatewayError, NbdGateway, ResumeState};
+use snapdisk_attach::{AttachmentEnd, GatewayError, NbdGateway, ResumeState};
 
 pub use self::credential_check::{check_agent_credentials, check_credentials};
 use self::frontend::{DeviceFrontend, Failure, Frontend, SocketFrontend};
@@ -46,9 +47,21 @@ pub async fn run_attachment(
     let open = SavedState::open(options, inheritance);
     let saved =
         if is_reloaded { open.await? } else { supervisor.run_until_stop_request(open).await? };
+    supervisor.report_control_socket();
     let mut attachment = Attachment { options, supervisor, saved, is_reloaded };
-    let result = attachment.run_frontend().await;
+    let result = match attachment.run_frontend().await {
+        // Only a resume returns the error of a gateway without a context.
+        Err(HostError::Gateway(cause)) if is_clean_end(&cause) => Ok(()),
+        result => result,
+    };
+    if result.is_ok() {
+        supervisor.report_clean_end();
+    }
     result.and(attachment.saved.remove_if_unused())
+}
+
+fn is_clean_end(error: &GatewayError) -> bool {
+    matches!(error.get_end(), Some(AttachmentEnd::Detached | AttachmentEnd::HandedOver))
 }
 
 enum State<F: Frontend> {
@@ -100,8 +113,11 @@ impl Attachment<'_> {
                         None => self.select_start(endpoint),
                     }
                 }
+                State::Attaching(_) if !self.supervisor.may_attach() => {
+                    self.end_interrupted_starts().await?;
+                    State::Ended(Err(HostError::EndedBeforeResume))
+                }
                 State::Attaching(endpoint) => {
-                    self.supervisor.check_new_attachment()?;
                     State::Connecting(endpoint, self.attach_gateway().await?)
                 }
                 State::Connecting(endpoint, gateway) => {
@@ -135,7 +151,10 @@ impl Attachment<'_> {
             Err(Failure::KeepAttachment(error)) => State::Ended(Err(error)),
             Err(Failure::Detach(error)) => {
                 let detached = run_detach(self.supervisor, self.detach_gateway(&gateway)).await;
-                State::Ended(Err(classify_connect_error(error, detached)))
+                State::Ended(match detached {
+                    Ok(()) if self.supervisor.is_detach_pending() => Ok(()),
+                    _ => Err(classify_connect_error(error, detached)),
+                })
             }
         }
     }
@@ -153,11 +172,14 @@ impl Attachment<'_> {
         }
         if !self.is_reloaded {
             let export = frontend.get_gateway().get_export_info();
-            self.supervisor.report_ready(ReadyReport {
+            let report = ReadyReport {
                 size_bytes: export.size_bytes,
                 is_read_only: export.is_read_only(),
                 ..frontend.describe_endpoint()
-            });
+            };
+            if let Err(error) = self.supervisor.report_ready(report) {
+                return State::Detaching(frontend, Err(error));
+            }
         }
         self.supervisor.report_serving(frontend.get_gateway());
         State::Serving(frontend)
@@ -239,7 +261,7 @@ impl Attachment<'_> {
             );
         }
         result?;
-        self.options.records.record_detach(gateway);
+        self.options.records.record_detach(gateway.get_export());
         self.update_history(gateway);
         Ok(())
     }

@@ -21,6 +21,15 @@ pub fn replace_json_file(path: &Path, value: &impl Serialize) -> io::Result<File
     Ok(file)
 }
 
+/// Needs no free space within the file's last block. A concurrent reader may see partial content.
+pub fn overwrite_json_file(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    let mut file = File::options().write(true).open(path)?;
+    let mut content = serde_json::to_vec(value)?;
+    // With a separate truncation, a kill could leave the end of the earlier value.
+    content.resize(content.len().max(file.metadata()?.len() as usize), b' ');
+    file.write_all(&content)
+}
+
 pub fn write_durably(directory: &Path, path: &Path, record: &impl Serialize) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
     replace_json_file(path, record)?.sync_all()?;

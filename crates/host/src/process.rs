@@ -64,8 +64,9 @@ impl Supervisor for ProcessSupervisor<'_> {
         self.wait_for_signal_count(2).await;
     }
 
-    fn report_ready(&self, report: ReadyReport) {
+    fn report_ready(&self, report: ReadyReport) -> Result<()> {
         (self.report_ready)(report);
+        Ok(())
     }
 
     fn check_memory_protection(&self) -> Result<(), DeviceError> {

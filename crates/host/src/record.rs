@@ -141,9 +141,9 @@ impl RecordDirectory {
         }
     }
 
-    /// Call it after a clean detach.
-    pub fn record_detach(&self, gateway: &NbdGateway) {
-        if let Export::Volume { attachment, .. } = gateway.get_export() {
+    /// Call it after a clean detach or a handover.
+    pub fn record_detach(&self, export: Export) {
+        if let Export::Volume { attachment, .. } = export {
             self.forget_attachment(attachment);
         }
     }

@@ -21,13 +21,25 @@ pub trait Supervisor: Sync {
     /// Returns at once from the second stop request on, which abandons the detach. Cancel-safe.
     async fn wait_for_abort_request(&self);
 
-    /// Fails if the attachment may only be resumed. Called if no saved state can be.
-    fn check_new_attachment(&self) -> Result<()> {
-        Ok(())
+    /// Returns true if a detach has been requested, which may wait for the end of a resume.
+    fn is_detach_pending(&self) -> bool {
+        false
     }
 
-    /// Called once clients may use the attachment, but not again after a reload.
-    fn report_ready(&self, report: ReadyReport);
+    /// Called once the attachment has locked its state directory and bound its control socket.
+    fn report_control_socket(&self) {}
+
+    /// Returns false if an earlier process has received the command. It may then only be resumed.
+    fn may_attach(&self) -> bool {
+        true
+    }
+
+    /// Called once clients may use the attachment, but not again after a reload. After an error, the
+    /// attachment detaches.
+    fn report_ready(&self, report: ReadyReport) -> Result<()>;
+
+    /// Called once the attachment has ended with all of its writes saved, before its state is removed.
+    fn report_clean_end(&self) {}
 
     /// Called after [`Self::report_ready`], and also after a reload.
     fn report_serving(&self, _gateway: &NbdGateway) {}

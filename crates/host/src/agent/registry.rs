@@ -1,16 +1,18 @@
 //! The list of an agent's attachments, from which its next process resumes them.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use snapdisk_api::split_snapshot_name;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::request::AttachmentRequest;
 use crate::error::{HostError, IoContext, Result};
 use crate::identity::read_boot_id;
-use crate::json_file::{read_json_file, replace_json_file};
+use crate::json_file::{overwrite_json_file, read_json_file, replace_json_file};
 use crate::state::{StateDirectory, StateRoot};
 use crate::supervisor::ReadyReport;
 
@@ -18,20 +20,28 @@ use crate::supervisor::ReadyReport;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(10);
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Registration {
     pub name: String,
     pub request: AttachmentRequest,
     /// `Some` once clients may have used the attachment. A restart then only resumes it.
     pub report: Option<ReadyReport>,
     pub is_detaching: bool,
+    /// A detach or a handover has saved all writes. Without it, a missing state proves nothing.
+    #[serde(default)]
+    pub has_ended_cleanly: bool,
 }
 
 impl Registration {
     /// Names the device that clients use, since other gateways may have left devices of one snapshot.
     pub fn get_resume_request(&self) -> AttachmentRequest {
         let device = self.report.as_ref().and_then(|report| report.device.clone());
-        AttachmentRequest { device: device.or(self.request.device.clone()), ..self.request.clone() }
+        let device = device.or(self.request.device.clone());
+        AttachmentRequest { device, force: false, ..self.request.clone() }
+    }
+
+    pub fn is_snapshot(&self) -> bool {
+        split_snapshot_name(&self.name).1.is_some()
     }
 }
 
@@ -84,7 +94,12 @@ impl Registry {
 
     pub fn save_registration(&self, registration: &Registration) -> Result<()> {
         let path = self.get_file_path(&registration.name);
-        let result = replace_json_file(&path, registration).map(drop);
+        let result = match replace_json_file(&path, registration) {
+            Err(error) if error.kind() == ErrorKind::StorageFull && path.exists() => {
+                overwrite_json_file(&path, registration)
+            }
+            result => result.map(drop),
+        };
         result.with_context(|| format!("cannot write {}", path.display()))
     }
 

@@ -48,8 +48,16 @@ pub(super) struct SlotStatus {
     pub registration: Registration,
     pub phase: Phase,
     pub transfer: Transfer,
+    pub has_control_socket: bool,
     /// A forced `DELETE` has given up the detach.
     pub is_abandoned: bool,
+}
+
+impl SlotStatus {
+    /// True while a restart resumes or ends the attach of a `PUT` that has had no answer.
+    pub fn is_interrupted_start(&self) -> bool {
+        matches!(self.phase, Phase::Resuming { .. }) && self.registration.report.is_none()
+    }
 }
 
 pub(super) struct Slot {
@@ -95,6 +103,7 @@ impl Slot {
                 registration,
                 phase,
                 transfer: Transfer::None,
+                has_control_socket: false,
                 is_abandoned: false,
             }),
             registry,
@@ -104,7 +113,8 @@ impl Slot {
 
     pub fn describe_attachment(&self) -> AttachmentInfo {
         let status = self.status.lock();
-        let Registration { name, request, mut report, is_detaching } = status.registration.clone();
+        let Registration { name, request, mut report, is_detaching, .. } =
+            status.registration.clone();
         let (mut statistics, mut error) = (None, None);
         let mut state = match &status.phase {
             Phase::Attaching => AttachmentState::Attaching,
@@ -182,21 +192,39 @@ impl Supervisor for Slot {
         self.status.wait_until(|status| status.is_abandoned).await;
     }
 
-    fn check_new_attachment(&self) -> Result<()> {
-        match self.status.lock().phase {
-            Phase::Resuming { .. } => Err(HostError::EndedBeforeResume),
-            _ => Ok(()),
-        }
+    fn is_detach_pending(&self) -> bool {
+        self.status.lock().registration.is_detaching
     }
 
-    fn report_ready(&self, report: ReadyReport) {
+    fn report_control_socket(&self) {
+        self.status.update(|status| status.has_control_socket = true);
+    }
+
+    /// A snapshot's attach excludes nobody, and releases the hold of an interrupted one.
+    fn may_attach(&self) -> bool {
+        let status = self.status.lock();
+        matches!(status.phase, Phase::Attaching)
+            || (status.is_interrupted_start() && status.registration.is_snapshot())
+    }
+
+    /// A restart that finds no report, or a clean end, assumes that no write can be lost.
+    fn report_ready(&self, report: ReadyReport) -> Result<()> {
         let registration = &mut self.status.lock().registration;
-        // A later restart must not end the attachment of another host.
-        let was_forced = std::mem::take(&mut registration.request.force);
-        let previous = registration.report.replace(report);
-        if was_forced || previous != registration.report {
-            self.save_registration(registration);
+        let mut updated = Registration { report: Some(report), ..registration.clone() };
+        (updated.request.force, updated.has_ended_cleanly) = (false, false);
+        if registration.report.is_none() || registration.has_ended_cleanly {
+            self.registry.save_registration(&updated)?;
+        } else if updated != *registration {
+            self.save_registration(&updated);
         }
+        *registration = updated;
+        Ok(())
+    }
+
+    fn report_clean_end(&self) {
+        let registration = &mut self.status.lock().registration;
+        registration.has_ended_cleanly = true;
+        self.save_registration(registration);
     }
 
     fn report_serving(&self, gateway: &NbdGateway) {

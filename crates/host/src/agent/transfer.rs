@@ -46,6 +46,17 @@ impl Drop for StoppedClients {
 }
 
 impl Agent {
+    /// Returns once each resuming attachment has bound its control socket, by which `snapdisk reload`
+    /// identifies the attachment's process. The wait does not depend on the cluster.
+    pub(crate) async fn wait_for_control_sockets(&self) {
+        let is_known = |status: &SlotStatus| {
+            status.has_control_socket || !matches!(status.phase, Phase::Resuming { .. })
+        };
+        for slot in self.list_slots() {
+            slot.status.wait_until(is_known).await;
+        }
+    }
+
     /// A stalled kernel device is left out, since the driver resends its requests as after a crash.
     /// A stalled socket fails the call, since its clients would lose their connections.
     pub(crate) async fn stop_clients(&self) -> Result<StoppedClients> {

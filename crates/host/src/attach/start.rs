@@ -11,11 +11,11 @@ use snapdisk_attach::{
 use snapdisk_format::AttachmentId;
 use snapdisk_runtime::system::create_runtime;
 
-use super::Attachment;
 use super::discovery::{list_servers, sample_servers};
 use super::gateway_config::create_config;
 use super::state_search::lock_interrupted_starts;
 use super::temporary_files::create_overlay_file;
+use super::{Attachment, is_clean_end};
 use crate::error::{HostError, Result};
 
 /// A resume that takes this long checks whether its addresses lead to another cluster by now.
@@ -23,6 +23,7 @@ const CLUSTER_CHECK_DELAY: Duration = Duration::from_secs(3);
 
 impl Attachment<'_> {
     /// Returns `None` if `resume_state` is not this command's to serve. `self.saved` is then the next state.
+    /// If the command cannot attach anew, a detach or a handover fails it with the gateway's own error.
     pub(super) async fn resume_gateway(
         &mut self,
         resume_state: ResumeState,
@@ -45,7 +46,13 @@ impl Attachment<'_> {
             Ok(None) => {}
             Err(error) => match error.get_root_cause() {
                 HostError::Gateway(cause) if cause.is_final() => {
-                    self.discard_attachment(cause).await?
+                    self.discard_attachment(cause).await?;
+                    if self.saved.is_same_endpoint && is_clean_end(cause) {
+                        self.options.records.record_detach(resume_state.export);
+                        if self.is_reloaded || !self.supervisor.may_attach() {
+                            return Err(cause.clone().into());
+                        }
+                    }
                 }
                 _ => return Err(error.classify_start_error()),
             },
@@ -180,7 +187,11 @@ impl Attachment<'_> {
         self.saved.save_record().map(|()| gateway)
     }
 
-    async fn start_gateway(&self, config: GatewayConfig, mode: StartMode) -> Result<NbdGateway> {
+    pub(super) async fn start_gateway(
+        &self,
+        config: GatewayConfig,
+        mode: StartMode,
+    ) -> Result<NbdGateway> {
         let options = self.options;
         match NbdGateway::start(create_runtime(), options.cluster.create_network()?, config, mode)
             .await

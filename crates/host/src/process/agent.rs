@@ -85,6 +85,8 @@ async fn stop_agent(agent: &Agent, signal: Signal) -> Result<()> {
 }
 
 async fn handle_reloads(agent: &Agent, control: &ControlSocket, socket: &SocketFile) -> Infallible {
+    // The first answer on `control` completes the `snapdisk reload` that has started this program.
+    agent.wait_for_control_sockets().await;
     loop {
         let request = control.accept_reload().await;
         let Err(error) = reload_program(agent, socket).await;

@@ -1,6 +1,7 @@
 //! `snapdisk host serve`.
 
 mod devices;
+mod interrupted_calls;
 mod isolation;
 mod restarts;
 

@@ -172,6 +172,9 @@ async fn connect_new_device(
         return Err(HostError::DisconnectedDuringReload);
     }
     let Attachment { options, supervisor, saved, .. } = attachment;
+    if supervisor.is_detach_pending() {
+        return Err(HostError::InterruptedStart("device"));
+    }
     let sector_size = tokio::select! {
         result = select_sector_size(gateway, options.sector_size) => result?,
         () = supervisor.wait_for_stop_request() => return Err(HostError::InterruptedStart("device")),

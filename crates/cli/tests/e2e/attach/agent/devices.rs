@@ -101,7 +101,9 @@ async fn first_delete_awaits_a_detach_that_a_disconnect_has_started() {
     let output = guest.try_run_script(&format!("{CALL_AGENT}; call_agent DELETE work")).await;
     assert!(output.text.contains("and continues"), "{output:?}");
     cluster.set_store_faults(json!({})).await;
-    guest.run_script(&format!("{CALL_AGENT}; until call_agent DELETE work; do sleep 1; done")).await;
+    guest
+        .run_script(&format!("{CALL_AGENT}; until call_agent DELETE work; do sleep 1; done"))
+        .await;
     expect_saved_write(&cluster).await;
 }
 
@@ -109,11 +111,36 @@ async fn first_delete_awaits_a_detach_that_a_disconnect_has_started() {
 async fn first_signal_awaits_a_detach_that_a_disconnect_has_started() {
     let guest = Guest::boot().await;
     let cluster = start_cluster(1, "").await;
-    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, "work --device /dev/nbd0").await;
+    let gateway =
+        GuestGateway::attach_to_cluster(&guest, &cluster, "work --device /dev/nbd0").await;
     disconnect_device_during_outage(&guest, &cluster).await;
     guest.run_script("kill $(<gateway.pid); sleep 1").await;
     cluster.set_store_faults(json!({})).await;
     gateway.wait_for_exit().await;
     assert_eq!(guest.run_script("cat gateway.exit").await, "0\n");
+    expect_saved_write(&cluster).await;
+}
+
+#[tokio::test]
+async fn full_state_directory_does_not_prevent_a_detach_after_a_restart() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    guest.run_script("mkdir state; mount -t tmpfs -o size=8M,mode=700 tmpfs state").await;
+    start_agent(&guest, &cluster, "--state-dir state --api-timeout 10s").await;
+    attach_device(&guest, "work").await;
+    cluster.set_store_faults(json!({ "is_unavailable": true, "key_substring": "/entries/" })).await;
+    guest
+        .run_script(&format!(
+            "{CALL_AGENT}; echo saved | dd of=/dev/nbd0 bs=4K conv=sync oflag=direct status=none
+            cat /dev/zero >state/filler || true
+            call_agent DELETE work || kill -KILL $(<agent.pid)"
+        ))
+        .await;
+    cluster.set_store_faults(json!({})).await;
+    start_agent(&guest, &cluster, "--state-dir state").await;
+    let script = format!(
+        "{CALL_AGENT}; while call_agent GET work >info; do ! grep -E 'running|failed' info || exit 1; done"
+    );
+    guest.run_script(&script).await;
     expect_saved_write(&cluster).await;
 }

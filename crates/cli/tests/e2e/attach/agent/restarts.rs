@@ -2,7 +2,9 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use futures::future::join_all;
 use rustix::process::Signal;
@@ -102,15 +104,37 @@ async fn reloads_keep_the_connections_of_all_sockets() {
     assert_eq!(agent.process.read_stderr().matches("listening on").count(), 8);
 }
 
-/// Gives the first page of the ring of `name` a frame that does not exist, which breaks an invariant.
-fn damage_page_table(agent: &Agent, name: &str) {
-    const PAGE_TABLE_OFFSET: u64 = 64;
+#[tokio::test]
+async fn reload_completes_only_after_a_delayed_attachment_has_opened_its_state() {
+    let cluster = start_cluster(1, "").await;
+    let agent = Agent::start(&cluster, &[]).await;
+    let client = agent.attach_and_connect("work").await;
+    let directory = File::open(find_state_directory(&agent, "work")).unwrap();
+    // The agent releases this lock with its `exec`, and its next program needs it.
+    std::thread::spawn(move || {
+        directory.lock().unwrap();
+        std::thread::sleep(Duration::from_secs(1));
+    });
+    for _ in 0..2 {
+        assert_eq!(cluster.run_cli_json("reload work").await, json!(["work"]));
+    }
+    write_chunk(&client, 0, 1).await;
+}
+
+fn find_state_directory(agent: &Agent, name: &str) -> PathBuf {
     let entries = fs::read_dir(agent.directory.join("state")).unwrap();
     let path = entries.map(|entry| entry.unwrap().path()).find(|path| {
         let record = fs::read(path.join("record.json")).unwrap_or_default();
         serde_json::from_slice::<Value>(&record).is_ok_and(|it| it["target"] == name)
     });
-    let file = File::options().write(true).open(path.unwrap().join("writes")).unwrap();
+    path.unwrap()
+}
+
+/// Gives the first page of the ring of `name` a frame that does not exist, which breaks an invariant.
+fn damage_page_table(agent: &Agent, name: &str) {
+    const PAGE_TABLE_OFFSET: u64 = 64;
+    let path = find_state_directory(agent, name).join("writes");
+    let file = File::options().write(true).open(path).unwrap();
     file.write_all_at(&[0xff; 4], PAGE_TABLE_OFFSET).unwrap();
 }
 
