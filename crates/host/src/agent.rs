@@ -67,10 +67,13 @@ impl Agent {
     pub(crate) async fn open(
         config: AgentConfig,
         listen_path: &Path,
+        is_reloaded: bool,
         device_support: DeviceSupport,
     ) -> Result<Arc<Self>> {
         Ok(Arc::new(Self {
-            registry: Arc::new(Registry::open(&config.inventory.state, listen_path).await?),
+            registry: Arc::new(
+                Registry::open(&config.inventory.state, listen_path, is_reloaded).await?,
+            ),
             config,
             executors: Executors::start().with_context(|| "cannot start a thread".into())?,
             device_support,

@@ -1,9 +1,11 @@
 //! The directories in which gateways keep what a later process needs to resume them.
 
+mod locations;
+
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -13,7 +15,8 @@ use snapdisk_attach::kernel::{DeviceIdentity, MappedFile, PendingDevice};
 use snapdisk_format::AttachmentId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::error::{HostError, IoContext, Result};
+use self::locations::StateLocation;
+use crate::error::{IoContext, Result};
 use crate::probe_lock::run_with_probe_lock;
 use crate::socket_file::resolve_socket_path;
 
@@ -22,7 +25,7 @@ pub const STATE_VERSION: u32 = 2;
 const RECORD_FILE_NAME: &str = "record.json";
 const WRITES_FILE_NAME: &str = "writes";
 
-/// The parent of the state directories.
+/// The parents of the state directories. A search covers all defaults of the user.
 #[derive(Clone)]
 pub struct StateRoot {
     /// `None` selects the default of the current user.
@@ -49,29 +52,56 @@ impl StateRoot {
     }
 
     fn list_matches(&self, is_match: impl Fn(&str) -> bool) -> Result<Vec<PathBuf>> {
-        let root = self.get_root()?;
-        let entries = match fs::read_dir(&root) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-            result => {
-                result.with_context(|| format!("cannot list --state-dir {}", root.display()))?
-            }
-        };
-        let entries = entries.flatten().filter(|it| is_match(&it.file_name().to_string_lossy()));
-        Ok(entries.map(|entry| entry.path()).collect())
+        let mut paths = Vec::new();
+        for location in self.list_locations()? {
+            let Some(root) = location.find_root()? else { continue };
+            let entries = match fs::read_dir(&root) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                result => {
+                    result.with_context(|| format!("cannot list --state-dir {}", root.display()))?
+                }
+            };
+            let entries = entries.flatten();
+            let entries = entries.filter(|it| is_match(&it.file_name().to_string_lossy()));
+            paths.extend(entries.map(|entry| entry.path()));
+        }
+        Ok(paths)
     }
 
+    fn list_locations(&self) -> Result<Vec<StateLocation>> {
+        StateLocation::list_locations(self.state_dir.as_deref())
+    }
+
+    /// Uses the first location that this process can write to.
     fn create_root(&self) -> Result<PathBuf> {
-        let root = self.get_root()?;
-        let result = DirBuilder::new().recursive(true).mode(0o700).create(&root);
-        result.with_context(|| format!("cannot use --state-dir {}", root.display()))?;
-        // Another user may have created the root since the first check.
-        self.get_root()
+        let mut locations = self.list_locations()?;
+        let last = locations.pop().expect("each user has a default location");
+        if let Some(root) = locations.iter().find_map(|location| location.create_root().ok()) {
+            return Ok(root);
+        }
+        if last.is_deleted_at_logout {
+            tracing::warn!(
+                "the state is in /dev/shm, which a logout of this user empties, since neither \
+                 /var/tmp nor the home directory can keep it: pass --state-dir"
+            );
+        }
+        last.create_root()
     }
 
-    /// Returns the directory of the agent that serves `listen_path`, which may exist already.
-    pub fn create_agent_directory(&self, listen_path: &Path) -> Result<PathBuf> {
+    /// Returns the directory of the agent that serves `listen_path`. That is an existing one for which
+    /// `is_needed` holds, or else the one in the preferred location.
+    pub fn create_agent_directory(
+        &self,
+        listen_path: &Path,
+        is_needed: impl Fn(&Path) -> bool,
+    ) -> Result<PathBuf> {
         let hash = xxh3_64(resolve_socket_path(listen_path).as_os_str().as_encoded_bytes());
-        let path = self.create_root()?.join(format!("agent-{hash:016x}"));
+        let name = format!("agent-{hash:016x}");
+        if let Some(path) = self.list_matches(|it| it == name)?.into_iter().find(|it| is_needed(it))
+        {
+            return Ok(path);
+        }
+        let path = self.create_root()?.join(name);
         let result = DirBuilder::new().recursive(true).mode(0o700).create(&path);
         result.with_context(|| format!("cannot create {}", path.display())).map(|()| path)
     }
@@ -111,19 +141,6 @@ impl StateRoot {
             }
         }
         Ok(())
-    }
-
-    /// Whoever can write to the directory could make a gateway replay any data.
-    fn get_root(&self) -> Result<PathBuf> {
-        let user_id = rustix::process::geteuid().as_raw();
-        let root = self.state_dir.clone().unwrap_or_else(|| match user_id {
-            0 => "/run/snapdisk".into(),
-            _ => format!("/dev/shm/snapdisk-{user_id}").into(),
-        });
-        if fs::metadata(&root).is_ok_and(|it| it.uid() != user_id || it.mode() & 0o002 != 0) {
-            return Err(HostError::UntrustedStateDirectory { path: root, user_id });
-        }
-        Ok(root)
     }
 }
 

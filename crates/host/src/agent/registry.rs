@@ -53,9 +53,14 @@ pub struct Registry {
 }
 
 impl Registry {
-    /// Each `listen_path` has its own registry.
-    pub async fn open(state: &StateRoot, listen_path: &Path) -> Result<Self> {
-        let path = state.create_agent_directory(listen_path)?;
+    /// Each `listen_path` has its own registry. A reload is confirmed in the previous program's directory.
+    pub async fn open(state: &StateRoot, listen_path: &Path, is_reloaded: bool) -> Result<Self> {
+        let has_registration = |path: &Path| {
+            let mut entries = fs::read_dir(path).into_iter().flatten().flatten();
+            entries.any(|entry| entry.path().extension().is_some())
+        };
+        let path =
+            state.create_agent_directory(listen_path, |it| is_reloaded || has_registration(it))?;
         let lock = async {
             loop {
                 match StateDirectory::try_lock(&path).transpose() {

@@ -44,7 +44,7 @@ pub async fn run_agent<F: Future<Output = io::Result<()>>>(
         Some(AgentInheritance { listener, attachments }) => (Some(listener), attachments),
         None => (None, BTreeMap::new()),
     };
-    let agent = Agent::open(config, listen_path, device_support).await?;
+    let agent = Agent::open(config, listen_path, listener.is_some(), device_support).await?;
     let socket = SocketFile::bind(listen_path, listener.as_ref().map(AsFd::as_fd))?;
     drop(listener);
     let control = ControlSocket::bind(agent.get_directory())?;

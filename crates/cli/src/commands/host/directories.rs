@@ -6,7 +6,8 @@ use snapdisk_host::{RecordDirectory, StateRoot};
 
 #[derive(clap::Args)]
 pub struct StateOptions {
-    /// The gateways' state for a resume, on a tmpfs [default: /run/snapdisk, or /dev/shm/snapdisk-UID]
+    /// The gateways' state for a resume, preferably on a tmpfs [default: /run/snapdisk for root,
+    /// /var/tmp/snapdisk-UID where a logout empties /dev/shm, else /dev/shm/snapdisk-UID]
     #[arg(long, global = true, env = "SNAPDISK_STATE_DIR", value_name = "DIR")]
     state_dir: Option<PathBuf>,
 }

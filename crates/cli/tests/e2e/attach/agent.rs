@@ -3,9 +3,11 @@
 mod devices;
 mod interrupted_calls;
 mod isolation;
+mod logouts;
 mod restarts;
 
 use std::path::PathBuf;
+use std::process::Command;
 
 use futures::future::join_all;
 use reqwest::{Method, StatusCode};
@@ -26,6 +28,10 @@ impl Agent {
     async fn start(cluster: &Cluster, extra_arguments: &[&str]) -> Self {
         let mut command = cluster.create_command(&["host", "serve", "--listen", "api"]);
         command.args(extra_arguments);
+        Self::spawn(cluster, command).await
+    }
+
+    async fn spawn(cluster: &Cluster, command: Command) -> Self {
         let directory = cluster.get_directory().to_owned();
         let builder = reqwest::Client::builder().pool_max_idle_per_host(0);
         let http_client = builder.unix_socket(directory.join("api")).build().unwrap();
