@@ -1,5 +1,6 @@
 //! Joins the gateways' status and state directories, the kernel's devices and the host's records.
 
+use std::cell::LazyCell;
 use std::path::{Path, PathBuf};
 use std::{fmt, fs, io};
 
@@ -12,6 +13,7 @@ use snapdisk_protocol::gateway::Export;
 use crate::error::{HostError, IoContext, Result};
 use crate::namespace::is_in_host_pid_namespace;
 use crate::record::RecordDirectory;
+use crate::reload::find_process_id;
 use crate::socket_file::remove_stale_socket;
 use crate::state::{StateDirectory, StateRecord, StateRoot};
 use crate::status::{GatewayStatus, is_status_in_use, lock_if_unused};
@@ -46,6 +48,9 @@ pub struct Entry {
     state_paths: Vec<PathBuf>,
     #[serde(skip)]
     connected_device: Option<ConnectedDevice>,
+    /// The configuration of the device that a state names.
+    #[serde(skip)]
+    backend_identifier: Option<String>,
     #[serde(skip)]
     attachment: Option<AttachmentId>,
 }
@@ -99,15 +104,24 @@ impl Inventory {
             entries
                 .extend(describe_directory(directory.with_context(describe)?.path(), &mut devices));
         }
+        let state_entries: Vec<_> =
+            self.state.list_directories()?.into_iter().filter_map(describe_state).collect();
+        let has_other_agent = LazyCell::new(|| self.has_agent_with_other_state());
+        let is_running = |device: &ConnectedDevice| {
+            let has_state = state_entries
+                .iter()
+                .any(|it| it.backend_identifier.as_ref() == Some(&device.backend_identifier));
+            has_attach_process(device) || (!has_state && *has_other_agent)
+        };
         entries.extend(devices.into_iter().map(|device| Entry {
             target: device.target.clone(),
-            state: EntryState::from_liveness(has_attach_process(&device)),
+            state: EntryState::from_liveness(is_running(&device)),
             device: Some(device.path.to_string()),
             connected_device: Some(device),
             ..Entry::default()
         }));
         // A gateway that has failed, or that is resuming or reloading, has a state but no live status.
-        for state_entry in self.state.list_directories()?.into_iter().filter_map(describe_state) {
+        for state_entry in state_entries {
             match entries.iter_mut().find(|entry| entry.has_state(&state_entry)) {
                 Some(entry) => {
                     if state_entry.state == EntryState::Running {
@@ -130,6 +144,13 @@ impl Inventory {
         }
         entries.sort_by_cached_key(Entry::to_string);
         Ok(entries)
+    }
+
+    /// The command line of such an agent does not name its volumes, so it may serve any device.
+    fn has_agent_with_other_state(&self) -> bool {
+        let paths = self.state.list_agent_directories().unwrap_or_default();
+        let known_pids: Vec<_> = paths.iter().filter_map(|path| find_process_id(path)).collect();
+        may_have_process(["host", "serve"], &known_pids)
     }
 
     /// Frees and returns the entries that `subject` names, or all, except those of running gateways.
@@ -225,7 +246,7 @@ fn describe_directory(directory: PathBuf, devices: &mut Vec<ConnectedDevice>) ->
         connected_device: device_index.map(|index| devices.swap_remove(index)),
         attachment: get_attachment(status.export),
         status: Some(status),
-        state_paths: Vec::new(),
+        ..Entry::default()
     })
 }
 
@@ -235,7 +256,8 @@ fn describe_state(path: PathBuf) -> Option<Entry> {
     Some(Entry {
         target,
         state: EntryState::from_liveness(StateDirectory::is_in_use(&path).ok()?),
-        device: device.map(|device| device.get_path().to_string()),
+        device: device.as_ref().map(|device| device.get_path().to_string()),
+        backend_identifier: device.map(|device| device.backend_identifier),
         socket: socket.map(|socket| socket.display().to_string()),
         attachment: gateway.and_then(|gateway| get_attachment(gateway.export)),
         state_paths: vec![path],
@@ -253,12 +275,17 @@ fn get_attachment(export: Export) -> Option<AttachmentId> {
 /// For the device of a gateway with another `--record-dir`. The driver does
 /// not report whether its socket is open. In doubt, the gateway counts as running.
 fn has_attach_process(device: &ConnectedDevice) -> bool {
+    may_have_process(["attach", &device.target], &[])
+}
+
+/// Returns false only if no process outside `excluded_pids` has all of `words` as arguments.
+fn may_have_process(words: [&str; 2], excluded_pids: &[i32]) -> bool {
     // `/sys/block` has the devices of the whole host, but a container's `/proc` only its own processes.
     if !is_in_host_pid_namespace() {
         return true;
     }
     let Ok(processes) = procfs::process::all_processes() else { return true };
-    processes.flatten().filter_map(|process| process.cmdline().ok()).any(|arguments| {
-        ["attach", &device.target].iter().all(|word| arguments.iter().any(|it| it == word))
-    })
+    let processes = processes.flatten().filter(|process| !excluded_pids.contains(&process.pid));
+    let mut command_lines = processes.filter_map(|process| process.cmdline().ok());
+    command_lines.any(|arguments| words.iter().all(|word| arguments.iter().any(|it| it == word)))
 }

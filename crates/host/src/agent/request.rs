@@ -37,9 +37,9 @@ impl AttachmentRequest {
         defaults: AttachOptions,
     ) -> Result<AttachOptions, ApiError> {
         if let Some(socket) = &self.socket {
-            if !socket.is_absolute() {
+            if !socket.is_absolute() || socket.as_os_str().as_encoded_bytes().contains(&0) {
                 return Err(create_argument_error(format!(
-                    "socket must be an absolute path, but is {socket:?}"
+                    "socket must be an absolute path without a NUL byte, but is {socket:?}"
                 )));
             }
             if self.device.is_some() || self.sector_size_bytes.is_some() {

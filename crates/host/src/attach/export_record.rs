@@ -4,10 +4,11 @@
 //! does, for as long as such a client may exist. A copy in the record directory restores that file
 //! after the removal of the socket's directory. Deleting only the file is the documented reset.
 
-use std::os::unix::fs::MetadataExt;
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
-use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use snapdisk_attach::NbdGateway;
@@ -22,6 +23,9 @@ use crate::socket_file::resolve_socket_path;
 
 /// Host names are not unique. A container often has no machine identifier, but only its kernel's.
 const HOST_ID_PATHS: [&str; 2] = ["/etc/machine-id", BOOT_ID_PATH];
+
+/// Exceeds the length of any export name.
+const MAX_RECORD_BYTES: u64 = 4096;
 
 /// Returns a value that two gateways share only if a client of one can reconnect to the other.
 pub fn identify_endpoint(socket_path: Option<&Path>) -> EndpointId {
@@ -53,6 +57,22 @@ struct RecordCopy {
     directory: DirectoryIdentity,
 }
 
+/// A client with fewer privileges may have put any kind of file into the socket's directory.
+fn read_record_file(path: &Path) -> io::Result<String> {
+    let create_error = || {
+        io::Error::new(io::ErrorKind::InvalidInput, "it is not a regular file with an export name")
+    };
+    let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK | libc::O_NOCTTY;
+    let file = File::options().read(true).custom_flags(flags).open(path).map_err(|error| {
+        if error.raw_os_error() == Some(libc::ELOOP) { create_error() } else { error }
+    })?;
+    let metadata = file.metadata()?;
+    if !metadata.is_file() || metadata.len() > MAX_RECORD_BYTES {
+        return Err(create_error());
+    }
+    io::read_to_string(file.take(MAX_RECORD_BYTES))
+}
+
 pub struct ExportRecord {
     path: PathBuf,
     copy_path: PathBuf,
@@ -78,11 +98,14 @@ impl ExportRecord {
         let endpoint = EndpointId::new(&resolve_socket_path(socket_path).to_string_lossy());
         let copy_path = copy_directory.join(format!("{}.json", serde_json::json!(endpoint)));
         let directory = DirectoryIdentity::read_parent(&path)?;
-        let recorded = match fs::read_to_string(&path) {
+        let recorded = match read_record_file(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 let copy = read_json_file::<RecordCopy>(&copy_path);
                 let restored = copy.filter(|it| it.directory != directory).map(|it| it.export_name);
-                fs::write(&path, restored.as_ref().unwrap_or(&export_name))
+                let content = restored.as_ref().unwrap_or(&export_name);
+                // `create_new` follows no symbolic link.
+                File::create_new(&path)
+                    .and_then(|mut file| file.write_all(content.as_bytes()))
                     .with_context(|| format!("cannot write {}", path.display()))?;
                 restored
             }

@@ -16,7 +16,7 @@ use snapdisk_nbd::{Client, NbdUri};
 
 use super::socket::{attach_volume, connect_client, expect_chunk, write_chunk};
 use super::{VOLUME_BYTES, start_cluster};
-use crate::harness::{Cluster, Process, wait_until};
+use crate::harness::{Cluster, Process, run_command, wait_until};
 
 struct Agent {
     process: Process,
@@ -175,6 +175,7 @@ async fn invalid_requests_have_typed_errors_and_leave_no_attachment() {
         ("/other", format_body("api"), "in_use", "cannot listen"),
         ("/other", format_body("missing/a"), "invalid_argument", "missing/a"),
         ("/other", format_body(&"a".repeat(200)), "invalid_argument", "cannot listen"),
+        ("/other", format_body("a\0b"), "invalid_argument", "NUL"),
         ("/other", r#"{"socket": "a"}"#.into(), "invalid_argument", "absolute"),
         ("/other", r#"{"sockett": "/a"}"#.into(), "invalid_argument", "sockett"),
         ("/other", r#"{"device": "nbd0"}"#.into(), "invalid_argument", "nbd0"),
@@ -189,4 +190,24 @@ async fn invalid_requests_have_typed_errors_and_leave_no_attachment() {
     cluster.run_cli("host serve --listen a --memory-limit 1M").await.expect_failure("minimum");
     cluster.run_cli("host serve --listen api").await.expect_failure("another agent");
     write_chunk(&client, 0, 1).await;
+}
+
+#[tokio::test]
+async fn export_record_must_be_a_small_regular_file() {
+    let cluster = start_cluster(1, "").await;
+    let agent = Agent::start(&cluster, &[]).await;
+    for script in [
+        "ln -s link-target work.export",
+        "ln -s /dev/zero work.export",
+        "mkfifo work.export",
+        "truncate -s 1T work.export",
+    ] {
+        let mut command = Command::new("sh");
+        command.args(["-c", script]).current_dir(&agent.directory);
+        run_command(command).await.expect_success();
+        expect_error(agent.put_socket("work").await, "invalid_argument", "not a regular file");
+        assert!(!agent.directory.join("link-target").exists());
+        std::fs::remove_file(agent.directory.join("work.export")).unwrap();
+    }
+    write_chunk(&agent.attach_and_connect("work").await, 0, 1).await;
 }

@@ -144,3 +144,21 @@ async fn full_state_directory_does_not_prevent_a_detach_after_a_restart() {
     guest.run_script(&script).await;
     expect_saved_write(&cluster).await;
 }
+
+#[tokio::test]
+async fn host_free_spares_the_device_of_an_agent_with_other_directories() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    start_agent(&guest, &cluster, "--state-dir other-state --record-dir other-records").await;
+    attach_device(&guest, "work").await;
+    guest
+        .run_script(
+            "snapdisk host list | grep 'work .*running'; snapdisk host free --all
+            dd if=/dev/zero of=/dev/nbd0 bs=4K count=1 oflag=direct conv=fsync status=none
+            kill -KILL $(<agent.pid); while [[ -e /proc/$(<agent.pid)/exe ]]; do sleep 0.05; done",
+        )
+        .await;
+    // An agent with the default directories has no device that they do not name.
+    start_agent(&guest, &cluster, "").await;
+    guest.run_script("snapdisk host list | grep 'work .*dead'; snapdisk host free work").await;
+}
