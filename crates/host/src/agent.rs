@@ -19,6 +19,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use snapdisk_api::{ApiError, ErrorCode};
+use snapdisk_runtime::Watch;
 use tokio::time::timeout;
 
 use self::error_codes::convert_error;
@@ -53,6 +54,8 @@ pub struct Agent {
     device_support: DeviceSupport,
     slots: Mutex<BTreeMap<String, Arc<Slot>>>,
     is_stopping: AtomicBool,
+    /// While it is true, no attachment starts. It is locked after `slots`.
+    is_reloading: Watch<bool>,
 }
 
 /// The attachment that a `PUT` has found or started, and which has not ended.
@@ -61,6 +64,8 @@ enum SlotSelection {
     Detaching(Arc<Slot>),
     /// See [`slot::SlotStatus::is_interrupted_start`].
     Interrupted(Arc<Slot>),
+    /// None can start until the reload has ended.
+    Reloading,
 }
 
 impl Agent {
@@ -79,6 +84,7 @@ impl Agent {
             device_support,
             slots: Mutex::default(),
             is_stopping: AtomicBool::new(false),
+            is_reloading: Watch::new(false),
         }))
     }
 
@@ -121,6 +127,7 @@ impl Agent {
                 match self.find_or_start_slot(name, &request)? {
                     SlotSelection::Matching(slot) => return slot.wait_until_ready().await,
                     SlotSelection::Detaching(slot) => drop(slot.wait_until_ended().await),
+                    SlotSelection::Reloading => self.is_reloading.wait_until(|it| !it).await,
                     SlotSelection::Interrupted(slot) => {
                         slot.status.wait_until(|status| !status.is_interrupted_start()).await;
                     }
@@ -254,6 +261,9 @@ impl Agent {
         }
         if self.is_stopping.load(Ordering::Relaxed) {
             return Err(ApiError::new(ErrorCode::Unavailable, "the agent is stopping"));
+        }
+        if *self.is_reloading.lock() {
+            return Ok(SlotSelection::Reloading);
         }
         // The socket of a failed or resuming attachment is not bound, but its clients may reconnect.
         if let Some(socket) = &request.socket

@@ -119,6 +119,11 @@ pub enum HostError {
         "the sockets of these attachments have stalled requests, and would lose their connections: {0}"
     )]
     StalledSockets(String),
+    #[error(
+        "a reload needs {required_count} file descriptors, but the agent's RLIMIT_NOFILE is {limit}: \
+         raise it with `prlimit`"
+    )]
+    DescriptorLimit { required_count: u64, limit: u64 },
 
     // The inventory.
     #[error("this host has no attachment {0:?}; see `snapdisk host list`")]

@@ -15,7 +15,7 @@ use snapdisk_runtime::system::{create_runtime, create_unread_bytes_probe};
 use tokio::net::UnixListener;
 use tokio::sync::oneshot;
 
-use super::socket::{RequestTracker, create_connection};
+use super::socket::{RequestTracker, create_connection, is_peer_closed};
 use crate::abandoned_writes::{AbandonedWriteFilter, WriteGuard};
 use crate::listener::{MAX_CLIENT_COUNT, Negotiation, SocketServer};
 use crate::nbd_gateway::NbdGateway;
@@ -25,6 +25,7 @@ const HANDSHAKE_GRACE_PERIOD: Duration = Duration::from_secs(1);
 const HANDSHAKE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Limits how long a client that reads no replies stalls the others. It covers a failover.
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
+const START_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 pub struct SocketClients {
     server: SocketServer,
@@ -74,10 +75,15 @@ impl SocketClients {
     /// Accepts connections, and continues stopped ones. They outlive the future, but not `self`.
     pub async fn serve_connections(&mut self, listener: &UnixListener) -> Infallible {
         loop {
-            self.clients.retain_mut(|client| {
-                let result = client.start_task(&self.server);
-                result.inspect_err(|error| tracing::warn!(%error, "cannot serve a client")).is_ok()
-            });
+            // A lack of descriptors delays a client, and does not close its connection.
+            let server = &self.server;
+            if let Err(error) = self.clients.iter_mut().try_for_each(|it| it.start_task(server)) {
+                tracing::warn!(%error, "cannot serve a client yet");
+                self.clients.retain(|it| it.task.is_some() || !is_peer_closed(&it.socket));
+                let runtime = self.server.runtime.clone();
+                runtime.timeout(START_RETRY_DELAY, self.wait_for_task()).await.ok();
+                continue;
+            }
             let has_capacity = self.clients.len() < MAX_CLIENT_COUNT;
             let accept = async { listener.accept().await?.0.into_std() };
             tokio::select! {

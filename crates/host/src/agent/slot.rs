@@ -41,7 +41,7 @@ pub(super) enum Transfer {
     None,
     Requested,
     /// The attachment has stopped reading requests. It continues when the sender is dropped.
-    Stopped(Inheritance, #[expect(dead_code)] mpsc::Sender<()>),
+    Stopped(Option<Inheritance>, #[expect(dead_code)] mpsc::Sender<()>),
 }
 
 pub(super) struct SlotStatus {
@@ -260,7 +260,7 @@ impl Supervisor for Slot {
         match duplicates.with_context(|| "cannot duplicate the attachment's sockets".into()) {
             Ok(duplicates) => self.status.update(|status| {
                 if matches!(status.transfer, Transfer::Requested) {
-                    status.transfer = Transfer::Stopped(duplicates, sender);
+                    status.transfer = Transfer::Stopped(Some(duplicates), sender);
                 }
             }),
             Err(error) => {

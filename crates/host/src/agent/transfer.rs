@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join_all, select_ok};
+use rustix::process::{Resource, getrlimit};
 use snapdisk_attach::NbdGateway;
 use tokio::time::timeout;
 
 use super::Agent;
 use super::slot::{Phase, Slot, SlotStatus, Transfer};
 use crate::attach::PROBE_TIMEOUT;
-use crate::error::{HostError, Result};
+use crate::error::{HostError, IoContext, Result};
 use crate::supervisor::Inheritance;
 
 /// Bounds the time for which a request of one attachment pauses the others. It exceeds the grace
@@ -20,28 +21,42 @@ use crate::supervisor::Inheritance;
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 /// The count of the volumes that are probed for an outage of the cluster.
 const PROBED_VOLUME_COUNT: usize = 4;
+/// Bounds the time for which a reload waits for the attaches that have begun. No client is paused yet.
+const ATTACH_TIMEOUT: Duration = Duration::from_secs(2);
+/// What the reload of an attachment needs beyond its own descriptors: the duplicate of its socket, a
+/// lock, and the files and connections of its resume.
+const RELOAD_DESCRIPTORS_PER_ATTACHMENT: u64 = 4;
+const RELOAD_DESCRIPTORS_PER_AGENT: u64 = 16;
 
-/// Its attachments read no request until it is dropped.
-pub(crate) struct StoppedClients(Vec<Arc<Slot>>);
+/// Until it is dropped, no attachment starts, and those in `slots` read no request.
+pub(crate) struct StoppedClients<'a> {
+    agent: &'a Agent,
+    slots: Vec<Arc<Slot>>,
+}
 
-impl StoppedClients {
-    /// Returns duplicates of the sockets, by the names of their attachments.
-    pub fn list_inheritances(&self) -> std::io::Result<BTreeMap<String, Inheritance>> {
-        let duplicate_sockets = |slot: &Arc<Slot>| {
-            let status = slot.status.lock();
-            let Transfer::Stopped(inheritance, _) = &status.transfer else { return None };
-            let duplicates = inheritance.map_descriptors(|it| it.try_clone());
-            Some(duplicates.map(|it| (status.registration.name.clone(), it)))
+impl<'a> StoppedClients<'a> {
+    fn new(agent: &'a Agent) -> Self {
+        agent.is_reloading.update(|it| *it = true);
+        Self { agent, slots: agent.list_slots() }
+    }
+
+    /// Returns the duplicates of the sockets, by the names of their attachments.
+    pub fn take_inheritances(&self) -> BTreeMap<String, Inheritance> {
+        let take_sockets = |slot: &Arc<Slot>| {
+            let mut status = slot.status.lock();
+            let Transfer::Stopped(inheritance, _) = &mut status.transfer else { return None };
+            inheritance.take().map(|it| (status.registration.name.clone(), it))
         };
-        self.0.iter().filter_map(duplicate_sockets).collect()
+        self.slots.iter().filter_map(take_sockets).collect()
     }
 }
 
-impl Drop for StoppedClients {
+impl Drop for StoppedClients<'_> {
     fn drop(&mut self) {
-        for slot in &self.0 {
+        for slot in &self.slots {
             slot.status.update(|status| status.transfer = Transfer::None);
         }
+        self.agent.is_reloading.update(|it| *it = false);
     }
 }
 
@@ -59,11 +74,17 @@ impl Agent {
 
     /// A stalled kernel device is left out, since the driver resends its requests as after a crash.
     /// A stalled socket fails the call, since its clients would lose their connections.
-    pub(crate) async fn stop_clients(&self) -> Result<StoppedClients> {
+    pub(crate) async fn stop_clients(&self) -> Result<StoppedClients<'_>> {
         self.probe_cluster().await?;
-        let stopped = StoppedClients(self.list_slots());
-        check_sockets(&stopped.0, is_stalled)?;
-        for slot in &stopped.0 {
+        let stopped = StoppedClients::new(self);
+        let attaches = stopped
+            .slots
+            .iter()
+            .map(|slot| slot.status.wait_until(|status| !matches!(status.phase, Phase::Attaching)));
+        timeout(ATTACH_TIMEOUT, join_all(attaches)).await.ok();
+        check_free_descriptors(stopped.slots.len())?;
+        check_sockets(&stopped.slots, is_stalled)?;
+        for slot in &stopped.slots {
             slot.status.update(|status| {
                 if !is_stalled(status) {
                     status.transfer = Transfer::Requested;
@@ -73,11 +94,11 @@ impl Agent {
         let is_serving = |status: &SlotStatus| {
             has_clients(status) && !matches!(status.transfer, Transfer::Stopped(..))
         };
-        let waits = stopped.0.iter().map(|slot| {
+        let waits = stopped.slots.iter().map(|slot| {
             slot.status.wait_until(|it| !is_serving(it) || matches!(it.transfer, Transfer::None))
         });
         timeout(STOP_TIMEOUT, join_all(waits)).await.ok();
-        check_sockets(&stopped.0, is_serving)?;
+        check_sockets(&stopped.slots, is_serving)?;
         Ok(stopped)
     }
 
@@ -106,6 +127,20 @@ impl Agent {
             results.push(result.map(drop));
         }
         HostError::check_batch("resume", results.into_iter().filter_map(Result::err).collect())
+    }
+}
+
+/// Without them, the next program would fail attachments that this one serves.
+fn check_free_descriptors(attachment_count: usize) -> Result<()> {
+    let Some(limit) = getrlimit(Resource::Nofile).current else { return Ok(()) };
+    let entries = std::fs::read_dir("/proc/self/fd");
+    let open_count = entries.with_context(|| "cannot list /proc/self/fd".into())?.count() as u64;
+    let required_count = open_count
+        + attachment_count as u64 * RELOAD_DESCRIPTORS_PER_ATTACHMENT
+        + RELOAD_DESCRIPTORS_PER_AGENT;
+    match required_count <= limit {
+        true => Ok(()),
+        false => Err(HostError::DescriptorLimit { required_count, limit }),
     }
 }
 

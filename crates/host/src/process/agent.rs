@@ -100,7 +100,7 @@ async fn reload_program(agent: &Agent, socket: &SocketFile) -> Result<Infallible
     let describe = || "cannot duplicate the agent's sockets".to_owned();
     Err(inheritance::replace_agent_program(&AgentInheritance {
         listener: duplicate_listener(socket).with_context(describe)?,
-        attachments: stopped.list_inheritances().with_context(describe)?,
+        attachments: stopped.take_inheritances(),
     }))
 }
 

@@ -7,9 +7,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
-use rustix::process::Signal;
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use serde_json::{Value, json};
 use snapdisk_nbd::Client;
+use tokio::io::AsyncReadExt;
+use tokio::net::UnixStream;
 
 use super::{Agent, connect_to_report};
 use crate::attach::socket::{attach_volume, expect_chunk, write_chunk};
@@ -119,6 +121,58 @@ async fn reload_completes_only_after_a_delayed_attachment_has_opened_its_state()
         assert_eq!(cluster.run_cli_json("reload work").await, json!(["work"]));
     }
     write_chunk(&client, 0, 1).await;
+}
+
+#[tokio::test]
+async fn reload_keeps_the_connection_of_an_attachment_that_is_requested_during_it() {
+    let cluster = start_cluster(1, "").await;
+    let agent = Agent::start(&cluster, &[]).await;
+    cluster.create_volume("new", VOLUME_BYTES).await;
+    let client = agent.attach_and_connect("work").await;
+    // A client that stays in its handshake delays the reload of its socket by 1 s.
+    let mut silent_client = UnixStream::connect(agent.directory.join("work")).await.unwrap();
+    silent_client.read_u8().await.unwrap();
+    let writes_file = File::open(find_state_directory(&agent, "work").join("writes")).unwrap();
+    let attach = async {
+        wait_until("the reload has requested the transfer", async || {
+            let is_reloaded = agent.process.read_stderr().matches("listening on").count() > 1;
+            writes_file.try_lock().map(|()| writes_file.unlock()).is_err() || is_reloaded
+        })
+        .await;
+        let body = json!({ "socket": agent.directory.join("new") });
+        loop {
+            let request = agent.http_client.put("http://agent/v1/attachments/new").json(&body);
+            if let Ok(response) = request.send().await {
+                break connect_to_report(&response.json().await.unwrap()).await;
+            }
+        }
+    };
+    let (output, new_client) = tokio::join!(cluster.run_cli("reload"), attach);
+    if !output.stderr.contains("stalled requests") {
+        output.expect_success();
+    }
+    write_chunk(&client, 0, 1).await;
+    write_chunk(&new_client, 0, 1).await;
+}
+
+#[tokio::test]
+async fn reload_near_the_descriptor_limit_keeps_all_connections() {
+    let cluster = start_cluster(1, "").await;
+    let agent = Agent::start(&cluster, &[]).await;
+    let clients = attach_volumes(&cluster, &agent, 12).await;
+    let pid = agent.process.get_pid();
+    // Each limit is lower than the previous one, since raising it needs a capability.
+    for (free_count, is_refused) in [(80, false), (20, true)] {
+        let limit = fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count() as u64 + free_count;
+        let limits = Rlimit { current: Some(limit), maximum: Some(limit) };
+        prlimit(Pid::from_raw(pid as i32), Resource::Nofile, limits).unwrap();
+        let output = cluster.run_cli("reload").await;
+        join_all(clients.iter().map(|(_, client)| write_chunk(client, 0, 1))).await;
+        match is_refused {
+            true => output.expect_failure("RLIMIT_NOFILE"),
+            false => drop(output.expect_success()),
+        }
+    }
 }
 
 fn find_state_directory(agent: &Agent, name: &str) -> PathBuf {
