@@ -4,14 +4,11 @@ use std::cell::Cell;
 use std::io;
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use snapdisk_block::{
-    BlockDevice, MemoryAccount, MemoryCharge, Operation, QueryKind, Write, WriteSubmission,
-};
+use snapdisk_block::{BlockDevice, MemoryAccount, MemoryCharge, Operation, Write, WriteSubmission};
 use snapdisk_nbd::{
     Command, Features, ReplyQueue, ReplySlot, Request, RequestReader, ServerTransmission,
     TransportError,
@@ -81,13 +78,13 @@ pub(crate) async fn serve_requests(
 /// Calls `free_memory` before each wait.
 async fn acquire_charge(
     runtime: &Runtime,
-    account: &Arc<MemoryAccount>,
-    size_bytes: u64,
+    account: &MemoryAccount,
+    try_charge: impl Fn() -> Option<MemoryCharge>,
     free_memory: impl Fn(),
 ) -> MemoryCharge {
     let _queue_position = account.lock_wait_queue().await;
     loop {
-        if let Some(charge) = account.try_charge(size_bytes) {
+        if let Some(charge) = try_charge() {
             return charge;
         }
         free_memory();
@@ -138,9 +135,10 @@ impl Client<'_> {
         let operation = request.to_operation().expect("the request is valid, and is not DISC");
         if let (Operation::Query(query), Some(account)) =
             (operation, self.device.get_read_account())
-            && query.kind == QueryKind::Read
+            && let size_bytes @ 1.. = query.get_max_result_bytes()
         {
-            slot.set_guard(acquire_charge(self.runtime, account, query.length.into(), || {}).await);
+            let try_charge = || account.try_charge(size_bytes.into());
+            slot.set_guard(acquire_charge(self.runtime, account, try_charge, || {}).await);
         }
         let reply = ClientReply::Connection { request, slot };
         match operation {
@@ -155,7 +153,8 @@ impl Client<'_> {
                 let mut charge = None;
                 if let Some(account) = &write_buffer.account {
                     let (size_bytes, device) = (permit.num_permits() as u64, self.device);
-                    let wait = acquire_charge(self.runtime, account, size_bytes, || {
+                    let try_charge = || account.try_charge_write(size_bytes);
+                    let wait = acquire_charge(self.runtime, account, try_charge, || {
                         device.request_write_back()
                     });
                     charge = Some(self.guard.wait_as_writer(wait).await);

@@ -7,10 +7,13 @@
 //! - The reserve, a quarter of the limit, admits only accounts below an equal share of it.
 //! - Half of the reserve also admits one larger request of each empty account.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 
 use tokio::sync::{Mutex, MutexGuard, Notify};
+
+/// A copy of a smaller write counts as the fixed memory of its device.
+const MAX_UNCHARGED_COPY_BYTES: u64 = 256 << 10;
 
 #[derive(Debug)]
 pub struct MemoryPool {
@@ -39,6 +42,7 @@ impl MemoryPool {
             used_bytes: 0.into(),
             released: Notify::new(),
             wait_queue: Mutex::new(()),
+            copy_charge: Default::default(),
         })
     }
 
@@ -56,6 +60,8 @@ pub struct MemoryAccount {
     used_bytes: AtomicU64,
     released: Notify,
     wait_queue: Mutex<()>,
+    /// The latest charge for the copy of a write.
+    copy_charge: parking_lot::Mutex<Weak<MemoryCharge>>,
 }
 
 impl MemoryAccount {
@@ -70,8 +76,35 @@ impl MemoryAccount {
 
     /// A request above an eighth of the limit is charged only that much, so that it can be admitted.
     pub fn try_charge(self: &Arc<Self>, request_bytes: u64) -> Option<MemoryCharge> {
+        let size_bytes = self.limit_request(request_bytes);
+        Some(self.create_charge(size_bytes, self.try_reserve(size_bytes)?))
+    }
+
+    /// Like [`Self::try_charge`], for a write of which the device makes a copy in order to send it. It
+    /// sends one at a time, so the account's large writes share the charge for that copy.
+    pub fn try_charge_write(self: &Arc<Self>, request_bytes: u64) -> Option<MemoryCharge> {
+        let size_bytes = self.limit_request(request_bytes);
+        if size_bytes <= MAX_UNCHARGED_COPY_BYTES {
+            return self.try_charge(size_bytes);
+        }
+        let mut latest = self.copy_charge.lock();
+        let existing = latest.upgrade().filter(|copy| copy.size_bytes >= size_bytes);
+        let copy_bytes = if existing.is_some() { 0 } else { size_bytes };
+        let allowance_bytes = self.try_reserve(size_bytes + copy_bytes)?;
+        let copy = existing.unwrap_or_else(|| Arc::new(self.create_charge(copy_bytes, 0)));
+        *latest = Arc::downgrade(&copy);
+        let mut charge = self.create_charge(size_bytes, allowance_bytes);
+        charge._copy = Some(copy);
+        Some(charge)
+    }
+
+    fn limit_request(&self, request_bytes: u64) -> u64 {
+        request_bytes.min(self.pool.limit_bytes / 8)
+    }
+
+    /// Adds `size_bytes` to the pool, if it admits them, and returns the account's allowance.
+    fn try_reserve(&self, size_bytes: u64) -> Option<u64> {
         let pool = &self.pool;
-        let size_bytes = request_bytes.min(pool.limit_bytes / 8);
         let account_bytes = self.used_bytes.load(Ordering::Relaxed);
         let mut allowance_bytes = 0;
         let admit = |used_bytes: u64| {
@@ -82,7 +115,7 @@ impl MemoryAccount {
             is_admitted.then_some(used_bytes + size_bytes)
         };
         pool.used_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, admit).ok()?;
-        Some(self.create_charge(size_bytes, allowance_bytes))
+        Some(allowance_bytes)
     }
 
     /// For memory that is in use already, such as the writes of an earlier process.
@@ -93,7 +126,7 @@ impl MemoryAccount {
 
     fn create_charge(self: &Arc<Self>, size_bytes: u64, allowance_bytes: u64) -> MemoryCharge {
         self.used_bytes.fetch_add(size_bytes, Ordering::Relaxed);
-        MemoryCharge { account: self.clone(), size_bytes, allowance_bytes }
+        MemoryCharge { account: self.clone(), size_bytes, allowance_bytes, _copy: None }
     }
 
     /// Returns after a release of this account. A waiter must also retry periodically: a release of
@@ -115,6 +148,7 @@ pub struct MemoryCharge {
     size_bytes: u64,
     /// The size up to which the account could grow when this charge was admitted.
     pub allowance_bytes: u64,
+    _copy: Option<Arc<MemoryCharge>>,
 }
 
 impl Drop for MemoryCharge {
@@ -165,6 +199,19 @@ mod tests {
         }
         let counts = charges.iter().map(Vec::len);
         assert!(counts.clone().max().unwrap() * 10 < counts.min().unwrap() * 11);
+    }
+
+    #[test]
+    fn large_writes_share_the_charge_for_one_copy() {
+        let pool = MemoryPool::new(LIMIT_BYTES);
+        let account = pool.create_account();
+        let mut charges = Vec::new();
+        for (size_kib, expected_kib) in [(64, 64), (4096, 8256), (4096, 12352), (1024, 13376)] {
+            charges.push(account.try_charge_write(size_kib << 10).unwrap());
+            assert_eq!(pool.get_used_bytes(), expected_kib << 10);
+        }
+        charges.truncate(1);
+        assert_eq!(pool.get_used_bytes(), 64 << 10);
     }
 
     #[test]

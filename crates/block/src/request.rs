@@ -43,6 +43,19 @@ impl Query {
     pub fn get_range(&self) -> Range<u64> {
         self.offset..self.offset.saturating_add(self.length.into())
     }
+
+    /// Returns the most memory that its result takes until it has been sent.
+    pub fn get_max_result_bytes(&self) -> u32 {
+        match self.kind {
+            QueryKind::Read => self.length,
+            QueryKind::DataRanges => {
+                // A block adds at most one extent of 8 bytes, to a vector that grows by doubling.
+                let block_count = self.length.min(MAX_DATA_RANGES_QUERY_BYTES) / 4096 + 2;
+                block_count * 16
+            }
+            QueryKind::Prefetch => 0,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

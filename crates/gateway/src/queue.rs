@@ -213,7 +213,7 @@ impl<C: Completion> RequestQueue<C> {
         self.chain.append_write(WriteDigest::new(write.offset, write.kind, &write.payload));
         let record = self.ring.as_mut().and_then(|ring| ring.append_write(number, &write));
         if record.is_some() {
-            if self.duplicated_bytes >= self.max_duplicated_bytes {
+            if self.duplicated_bytes + write.payload.len() > self.max_duplicated_bytes {
                 write.payload = Bytes::new();
             }
             self.duplicated_bytes += write.payload.len();

@@ -7,6 +7,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// Each message takes up to two of the 1,024 vectors that Linux accepts per call.
 pub const MAX_BATCH_MESSAGES: usize = 256;
+/// Only the extents of BLOCK_STATUS replies exceed it, and no budget covers them after their batch.
+const MAX_IDLE_HEADER_BYTES: usize = 64 << 10;
 
 /// Reads `length` bytes into an allocation of exactly that size, so that a retained payload pins
 /// no more memory than its owner accounted for.
@@ -57,6 +59,7 @@ impl WriteBatch {
             }
         }
         self.headers.clear();
+        self.headers.shrink_to(MAX_IDLE_HEADER_BYTES);
         self.payloads.clear();
         writer.flush().await
     }

@@ -6,15 +6,14 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use parking_lot::Mutex;
+use snapdisk_block::Operation;
 use snapdisk_runtime::WriteHalf;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
 
 use crate::io::{MAX_BATCH_MESSAGES, WriteBatch};
 use crate::reply::encode_reply;
-use crate::{
-    Command, Cookie, ErrorCode, Features, MAX_PAYLOAD_BYTES, Request, Response, TransportError,
-};
+use crate::{Cookie, ErrorCode, Features, MAX_PAYLOAD_BYTES, Request, Response, TransportError};
 
 /// The reply bytes that a connection may have outstanding: two READs of the maximum length.
 const CAPACITY_BYTES: u32 = 2 * MAX_PAYLOAD_BYTES;
@@ -31,7 +30,10 @@ struct Reply {
 }
 
 fn get_charge_bytes(request: &Request) -> u32 {
-    let reply_length = if request.command == Command::Read { request.length } else { 0 };
+    let reply_length = match request.to_operation() {
+        Some(Operation::Query(query)) => query.get_max_result_bytes(),
+        _ => 0,
+    };
     reply_length.clamp(MIN_CHARGE_BYTES, MAX_PAYLOAD_BYTES)
 }
 

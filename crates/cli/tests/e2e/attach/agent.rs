@@ -4,6 +4,7 @@ mod devices;
 mod interrupted_calls;
 mod isolation;
 mod logouts;
+mod memory;
 mod restarts;
 
 use std::path::PathBuf;

@@ -2,7 +2,7 @@
 
 mod clones;
 mod forks;
-mod memory;
+pub mod memory;
 mod reload;
 mod sandboxes;
 pub mod single_writer;

@@ -3,13 +3,13 @@
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 
-use super::{Attachment, attach_volume, start_cluster};
-use crate::harness::wait_until;
+use super::{attach_volume, start_cluster};
+use crate::harness::{Process, wait_until};
 
 const MIB: u32 = 1 << 20;
 
-fn read_memory_mib(attachment: &Attachment, field: &str) -> u64 {
-    let path = format!("/proc/{}/status", attachment.process.get_pid());
+pub fn read_memory_mib(process: &Process, field: &str) -> u64 {
+    let path = format!("/proc/{}/status", process.get_pid());
     let status = std::fs::read_to_string(path).unwrap();
     let value = status.lines().find_map(|line| line.strip_prefix(field)).unwrap();
     value.split_whitespace().next().unwrap().parse::<u64>().unwrap() >> 10
@@ -20,8 +20,10 @@ async fn stalled_gateway_stays_within_its_write_buffer() {
     let mut cluster = start_cluster(1, "").await;
     let attachment = attach_volume(&cluster, "work --socket s --write-buffer 192MiB").await;
     let client = attachment.connect_client().await;
-    let read_mapped_mib =
-        || read_memory_mib(&attachment, "RssFile:") + read_memory_mib(&attachment, "RssShmem:");
+    let read_mapped_mib = || {
+        read_memory_mib(&attachment.process, "RssFile:")
+            + read_memory_mib(&attachment.process, "RssShmem:")
+    };
     let initial_mib = read_mapped_mib();
     cluster.servers[0].process.pause();
     let create_payload = |value: u8| Bytes::from(vec![value; MIB as usize]);
@@ -29,7 +31,7 @@ async fn stalled_gateway_stays_within_its_write_buffer() {
     let writes = (0..200).map(|value| client.write(get_offset(value), create_payload(value)));
     let check_memory = async {
         wait_until("the ring is full", async || read_mapped_mib() >= initial_mib + 180).await;
-        let heap_mib = read_memory_mib(&attachment, "RssAnon:");
+        let heap_mib = read_memory_mib(&attachment.process, "RssAnon:");
         assert!(heap_mib <= 192 / 2, "the gateway holds {heap_mib} MiB beside its ring");
         cluster.servers[0].process.resume();
     };
@@ -52,6 +54,6 @@ async fn read_ahead_has_one_limit_for_all_connections() {
         (0..64).map(move |_| client.write(index * u64::from(MIB), payload.clone()))
     });
     try_join_all(writes).await.unwrap();
-    let peak_mib = read_memory_mib(&attachment, "VmHWM:");
+    let peak_mib = read_memory_mib(&attachment.process, "VmHWM:");
     assert!(peak_mib <= 256, "the gateway's peak memory is {peak_mib} MiB");
 }
