@@ -23,6 +23,6 @@ read-only `/sys` needs the setting on its host.
 **Later changes.** The package has a udev rule that selects `none` for every NBD device, which covers `nbd-client`. The rule writes only if the device has
 a scheduler, since the write waits for the device's requests. The assumption that a refused resume fails the mount was wrong: the requests keep waiting for
 the next resume. The write cannot precede the reconnect, because it would wait for those requests, so the resume first only opens the setting for writing
-(`resume_that_cannot_disable_the_scheduler_is_refused_and_loses_no_write`). A reload still warns: after a refusal, the old program would serve with the same scheduler.
+(`resume_that_cannot_disable_the_scheduler_is_refused_and_loses_no_write`). A reload [follows the same rule](reload-served-with-a-scheduler.md).
 
 One of its boots ended with `Oops: int3` while the kernel patched its own code, so QEMU now runs the guest's CPUs on one thread.

@@ -98,6 +98,8 @@ pub enum HostError {
     IncompatibleProgram { program: OsString, state_version: u32, output: String },
     #[error("the attachment has ended during a reload")]
     EndedDuringReload,
+    #[error("the gateway has exited: see its log, and repeat its command to resume it")]
+    ExitedDuringReload,
     #[error("the device was disconnected during a reload")]
     DisconnectedDuringReload,
     #[error("no reply within {0:?}")]

@@ -109,6 +109,12 @@ async fn reload_gateway(path: &Path) -> Result<()> {
             if !path.exists() {
                 return Err(HostError::EndedDuringReload);
             }
+            // An agent's directory has no record, and is not locked during the `exec`.
+            if StateDirectory::read_record(path).is_ok()
+                && StateDirectory::is_in_use(path).is_ok_and(|is_in_use| !is_in_use)
+            {
+                return Err(HostError::ExitedDuringReload);
+            }
             match send_command(command).await {
                 Ok(reply) if !reply.is_empty() => break reply,
                 _ => sleep(RETRY_DELAY).await,

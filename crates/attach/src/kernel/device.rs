@@ -526,6 +526,10 @@ impl Device {
         }
     }
 
+    pub fn has_scheduler(&self) -> bool {
+        !matches!(open_active_scheduler(&self.identity.path.get_name()), Ok(None))
+    }
+
     /// Waits for the device's requests if it has an I/O scheduler. Call it before announcing the device.
     pub async fn disable_scheduler(
         &mut self,

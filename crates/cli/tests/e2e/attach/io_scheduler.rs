@@ -134,6 +134,26 @@ async fn resume_that_cannot_disable_the_scheduler_is_refused_and_loses_no_write(
 }
 
 #[tokio::test]
+async fn reload_that_cannot_disable_the_scheduler_stops_serving_and_loses_no_write() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    gateway.format_and_mount().await;
+    let script = format!(
+        "echo retained >mount/file; echo mq-deadline >{SCHEDULER_PATH}
+        mount -o remount,bind,ro /sys; snapdisk reload"
+    );
+    let output = guest.try_run_script(&script).await;
+    assert!(output.exit_code == 1 && output.text.contains("has exited"), "{output:?}");
+    let (exit_code, log) = gateway.wait_for_exit().await;
+    assert!(exit_code == 1 && log.contains(SCHEDULER_PATH), "{log}");
+
+    guest.run_script("mount -o remount,bind,rw /sys").await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await.check_and_remount().await;
+    assert_eq!(guest.run_script("cat mount/file").await, "retained\n");
+}
+
+#[tokio::test]
 async fn attach_raises_only_the_kernels_default_readahead() {
     const READAHEAD_PATH: &str = "/sys/block/nbd0/queue/read_ahead_kb";
     let guest = Guest::boot().await;

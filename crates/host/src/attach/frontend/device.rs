@@ -86,7 +86,8 @@ impl Frontend for DeviceFrontend {
 
     async fn prepare_for_clients(&mut self, attachment: &Attachment<'_>) -> Result<(), Failure> {
         let result = match self.device.disable_scheduler(&self.gateway, self.create_command).await {
-            result if attachment.is_reloaded => result,
+            result if attachment.is_reloaded && !self.device.has_scheduler() => result,
+            Ok(()) if attachment.is_reloaded => Ok(()),
             // The device still has an I/O scheduler. Without a detach, its requests wait for the next resume.
             Err(error) if self.is_resumed => return Err(Failure::KeepAttachment(error.into())),
             Err(error) => Err(error),
