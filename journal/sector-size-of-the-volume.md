@@ -41,5 +41,5 @@ reason until its stall timeout.
 
 ## Cost
 A 512-byte image that is copied to a volume with the default size needs `volume set`. An older volume with LVM, LUKS or RAID and no record needs the option
-once. If such a container is copied to a volume with the default size, nothing shows that it was made for other sectors.
-The parsers of LVM, RAID and LUKS2 metadata are gone, and so is the restore of a record after a failed `attach`.
+once. The metadata of such a container can [only cause a refusal](sector-size-of-a-copied-container.md).
+The restore of a record after a failed `attach` is gone.

@@ -7,7 +7,7 @@ use bytes::Buf;
 use snapdisk_format::manifest::SectorSize::{self, Bytes512, Bytes4096};
 
 /// Covers every signature below.
-const HEADER_BYTES: u64 = 68 << 10;
+pub(super) const HEADER_BYTES: u64 = 68 << 10;
 
 /// A magic number and its offset from the start of a volume or partition.
 pub(super) type Signature = (usize, &'static [u8]);
@@ -18,9 +18,9 @@ const BTRFS: Signature = (0x10040, b"_BHRfS_M");
 const EXFAT: Signature = (3, b"EXFAT   ");
 pub(super) const EXT: Signature = (1080, &[0x53, 0xef]);
 const ISO_9660: Signature = (0x8001, b"CD001");
-const LUKS: Signature = (0, b"LUKS\xba\xbe");
-const LVM: Signature = (512, b"LABELONE");
-const RAID_MAGIC: &[u8] = &[0xfc, 0x4e, 0x2b, 0xa9];
+pub(super) const LUKS: Signature = (0, b"LUKS\xba\xbe");
+pub(super) const LVM: Signature = (512, b"LABELONE");
+pub(super) const RAID_MAGIC: &[u8] = &[0xfc, 0x4e, 0x2b, 0xa9];
 const SWAP: Signature = (4086, b"SWAPSPACE2");
 const XFS: Signature = (0, b"XFSB");
 const FILESYSTEMS: [Signature; 6] = [BOOT_SECTOR, BTRFS, EXT, ISO_9660, SWAP, XFS];
@@ -48,8 +48,8 @@ pub enum SectorEvidence {
     /// No known structure depends on the sector size.
     Independent,
     Required(SectorSize),
-    /// An MBR fits with both sizes, or a container may hide a partition table. Only an MBR has a
-    /// `likely_size`, which is wrong after a leftover signature or with an unusual alignment.
+    /// An MBR fits with both sizes, or a container may hide a partition table. [`inspect_content`] gives
+    /// only an MBR a `likely_size`, which is wrong after a leftover signature or with an unusual alignment.
     Ambiguous {
         likely_size: Option<SectorSize>,
     },
@@ -112,7 +112,7 @@ pub async fn inspect_content<E, F: Future<Output = Result<Vec<u8>, E>>>(
 }
 
 /// The first [`HEADER_BYTES`] of a volume or partition, padded with zeros.
-struct Header(Vec<u8>);
+pub(super) struct Header(pub Vec<u8>);
 
 struct Partition {
     kind: u8,
@@ -121,7 +121,7 @@ struct Partition {
 }
 
 impl Header {
-    fn has_signature(&self, (offset, magic): Signature) -> bool {
+    pub fn has_signature(&self, (offset, magic): Signature) -> bool {
         self.0[offset..].starts_with(magic)
     }
 

@@ -3,10 +3,13 @@
 //! It is a property of the volume. The content never changes it, since a leftover signature would
 //! then move the partitions: it can only supply a missing size, or cause a refusal.
 
+mod containers;
 mod content;
+mod lvm;
 
 use snapdisk_format::manifest::{SectorSize, SectorSizeRecord};
 
+use self::containers::infer_container_size;
 pub use self::content::{SectorEvidence, inspect_content};
 use super::error::DeviceError;
 use crate::nbd_gateway::NbdGateway;
@@ -31,7 +34,15 @@ pub async fn select_sector_size(
         result.map(Vec::from).map_err(|cause| DeviceError::UnreadableHeader { offset, cause })
     };
     let size_bytes = gateway.get_export_info().size_bytes;
-    let sector_size = check_record(record, inspect_content(size_bytes, read).await?, size_bytes)?;
+    let mut evidence = inspect_content(size_bytes, read).await?;
+    // Only a default size can be refused for the content of a container.
+    if let SectorEvidence::Ambiguous { likely_size: likely_size @ None } = &mut evidence
+        && record.get_size().is_some()
+        && !record.is_requested()
+    {
+        *likely_size = infer_container_size(size_bytes, read).await?;
+    }
+    let sector_size = check_record(record, evidence, size_bytes)?;
     if record == SectorSizeRecord::Unknown {
         // The device may write an MBR or a container, which does not show its sector size.
         let request = SectorSizeRecord::new(sector_size, false);

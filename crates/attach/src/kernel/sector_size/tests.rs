@@ -3,7 +3,9 @@ use proptest::prelude::*;
 use snapdisk_format::manifest::SectorSize::{Bytes512, Bytes4096};
 
 use super::SectorEvidence::{Ambiguous, Independent, Required};
-use super::content::{BOOT_SECTOR, CONTAINERS, EXT, GPT_MAGIC, GPT_PROTECTIVE_TYPE, Signature};
+use super::content::{
+    BOOT_SECTOR, CONTAINERS, EXT, GPT_MAGIC, GPT_PROTECTIVE_TYPE, LUKS, LVM, RAID_MAGIC, Signature,
+};
 use super::*;
 
 const SIZE_BYTES: usize = 16 << 20;
@@ -33,11 +35,47 @@ impl Image {
             .with_bytes(458, &sector_count.to_le_bytes())
     }
 
+    async fn read_bytes(&self, offset: u64, length: u32) -> Result<Vec<u8>, ()> {
+        Ok(self.0[offset as usize..][..length as usize].to_vec())
+    }
+
     fn inspect_content(&self) -> SectorEvidence {
-        let read = async |offset: u64, length: u32| {
-            Ok::<_, ()>(self.0[offset as usize..][..length as usize].to_vec())
-        };
+        let read = |offset, length| self.read_bytes(offset, length);
         block_on(inspect_content(self.0.len() as u64, read)).unwrap()
+    }
+
+    fn infer_container_size(&self) -> Option<SectorSize> {
+        let read = |offset, length| self.read_bytes(offset, length);
+        block_on(infer_container_size(self.0.len() as u64, read)).unwrap()
+    }
+
+    /// Returns a member with metadata of version 1.2, whose array starts with this image.
+    fn wrap_in_raid(&self) -> Self {
+        Self::new(self.0.len() + (1 << 20))
+            .with_bytes(4096, RAID_MAGIC)
+            .with_bytes(4096 + 128, &2048u64.to_le_bytes())
+            .with_bytes(1 << 20, &self.0)
+    }
+
+    /// Returns a physical volume whose second logical volume starts with this image. Its description
+    /// wraps around the end of the metadata area.
+    fn wrap_in_lvm(&self) -> Self {
+        const AREA_BYTES: usize = (1 << 20) - 4096;
+        const TEXT_OFFSET: usize = AREA_BYTES - 50;
+        let describe_volume = |extent| {
+            format!("segment1 {{\nstart_extent = 0\nstripes = [\n\"pv0\", {extent}\n]\n}}\n")
+        };
+        let volumes = [0, 2].map(describe_volume).concat();
+        let text =
+            format!("group {{\nextent_size = 8192\npv0 {{\npe_start = 2048\n}}\n{volumes}}}");
+        let (head, tail) = text.as_bytes().split_at(AREA_BYTES - TEXT_OFFSET);
+        let location = [AREA_BYTES, TEXT_OFFSET, text.len()].map(|it| (it as u64).to_le_bytes());
+        Self::new(self.0.len() + (9 << 20))
+            .with_signature(0, LVM)
+            .with_bytes(4096 + 32, location.as_flattened())
+            .with_bytes(4096 + TEXT_OFFSET, head)
+            .with_bytes(4096 + 512, tail)
+            .with_bytes(9 << 20, &self.0)
     }
 }
 
@@ -112,7 +150,40 @@ fn container_without_a_record_is_refused() {
     }
 }
 
+#[test]
+fn content_of_a_container_shows_its_likely_size() {
+    let create_luks = |json: &str| {
+        Image::new(SIZE_BYTES).with_signature(0, LUKS).with_bytes(4096, json.as_bytes())
+    };
+    for (image, expected) in [
+        (Image::new(SIZE_BYTES), None),
+        (Image::with_partition(LINUX_TYPE, 2048, 100), Some(Bytes512)),
+        // The array or logical volume is larger than this member.
+        (Image::with_partition(LINUX_TYPE, 256, 1 << 20), Some(Bytes4096)),
+        (create_luks(""), Some(Bytes512)),
+        (create_luks(r#"{"sector_size":512}"#), Some(Bytes512)),
+        (create_luks(r#"{"sector_size":4096}"#), None),
+    ] {
+        let physical_volume = image.wrap_in_lvm();
+        for container in [&image.wrap_in_raid(), &physical_volume, &physical_volume.wrap_in_raid()]
+        {
+            assert_eq!(container.infer_container_size(), expected);
+        }
+    }
+}
+
 proptest! {
+    #[test]
+    fn no_container_field_causes_a_read_past_the_end(
+        signature_index in 0..CONTAINERS.len(),
+        fields in prop::array::uniform16(prop_oneof![0..5000u64, 0..1u64 << 21, any::<u64>()]),
+    ) {
+        let image = Image::new(1 << 20)
+            .with_bytes(4096 + 8, fields.map(u64::to_le_bytes).as_flattened())
+            .with_signature(0, CONTAINERS[signature_index]);
+        prop_assert!(image.infer_container_size() != Some(Bytes4096));
+    }
+
     #[test]
     fn no_partition_entry_causes_a_read_past_the_end(
         start_sector in prop_oneof![0..5000u32, any::<u32>()],

@@ -118,7 +118,8 @@ async fn container_keeps_its_sector_size_and_its_import_needs_the_option_once() 
     let guest = Guest::boot().await;
     let cluster = start_cluster(1, "").await;
     let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
-    guest.run_script(&format!(r"printf 'LUKS\xba\xbe\0\1' >{}", gateway.device)).await;
+    let header = r#"printf 'LUKS\xba\xbe\0\2%4088s{"sector_size":4096}'"#;
+    guest.run_script(&format!("{header} >{}", gateway.device)).await;
     gateway.terminate().await;
     expect_refusal(&guest, &cluster, "work --sector-size 512", "has 4096-byte sectors").await;
     expect_sector_size(&guest, &cluster, "work", 4096).await;
@@ -130,6 +131,18 @@ async fn container_keeps_its_sector_size_and_its_import_needs_the_option_once() 
     expect_refusal(&guest, &cluster, "copy", "has no sector size").await;
     expect_sector_size(&guest, &cluster, "copy --sector-size 4096", 4096).await;
     expect_sector_size(&guest, &cluster, "copy", 4096).await;
+}
+
+#[tokio::test]
+async fn container_for_small_sectors_is_refused_on_a_default_volume() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let client = crate::harness::connect_nbd(&cluster.servers[0], "work").await.unwrap();
+    client.write(0, b"LUKS\xba\xbe\0\x01"[..].into()).await.unwrap();
+    drop(client);
+    expect_refusal(&guest, &cluster, "work --force", "4096 if the size is correct").await;
+    cluster.run_cli("volume set work --sector-size 512").await.expect_success();
+    expect_sector_size(&guest, &cluster, "work", 512).await;
 }
 
 #[tokio::test]
