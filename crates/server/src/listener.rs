@@ -184,7 +184,13 @@ impl ConnectionAcceptor {
                             {
                                 return self.reject_caller(handshake, error).await;
                             }
-                            let response = request.answer(&self.context.cluster).await;
+                            let is_peer_closed = handshake.get_connection().is_peer_closed.clone();
+                            let cluster = &self.context.cluster;
+                            let Some(response) =
+                                request.answer_unless_cancelled(cluster, is_peer_closed).await
+                            else {
+                                return Ok(());
+                            };
                             handshake.send_reply(ReplyType::ACK, &response).await?;
                             // From its first call on, it is an established connection.
                             (timeout, expiry_unix_seconds) = (PEER_IDLE_TIMEOUT, None);

@@ -1,6 +1,7 @@
 //! The table of all requests between servers, which decodes them and assigns their handlers.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::Deserialize;
 use snapdisk_cluster::{
@@ -11,6 +12,7 @@ use snapdisk_cluster::{
 };
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_protocol::encode_message;
+use snapdisk_runtime::PeerCloseProbe;
 
 use crate::backups::{BackupService, CheckpointFlushedWrites, RunBackupTasks};
 use crate::connection::{ConfirmConnection, ForwardedClients, ReadClock};
@@ -25,6 +27,8 @@ use crate::member_credentials::GetCredentialName;
 use crate::operations::{CreateAttachedFork, VolumeOperations};
 use crate::quota_router::{QuotaCoordinator, RequestQuota};
 use crate::usage::{SampleUsage, UsageSampler};
+
+const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The components that execute this crate's requests.
 pub(crate) struct Handlers {
@@ -72,7 +76,7 @@ macro_rules! define_requests {
 
         impl PeerRequest {
             /// Returns the encoded response.
-            pub async fn answer(self, cluster: &Cluster) -> Vec<u8> {
+            async fn answer(self, cluster: &Cluster) -> Vec<u8> {
                 match self {
                     $(Self::Server(AnyServerRequest::$server_request(request)) => {
                         encode_message(&Box::pin(cluster.answer_server_request(*request)).await)
@@ -154,5 +158,28 @@ impl PeerRequest {
     /// check can need the store, and a ping must not.
     pub fn is_ping(&self) -> bool {
         matches!(self, Self::Server(AnyServerRequest::Ping(_)))
+    }
+
+    /// Returns the encoded response. A share of a long call instead ends with its caller's
+    /// connection, so that the cancellation of that call reaches every server.
+    pub async fn answer_unless_cancelled(
+        self,
+        cluster: &Cluster,
+        is_peer_closed: PeerCloseProbe,
+    ) -> Option<Vec<u8>> {
+        use AnyServerRequest::{RunBackupTasks, RunJob};
+        if !matches!(self, Self::Server(RunBackupTasks(_) | RunJob(_))) {
+            return Some(self.answer(cluster).await);
+        }
+        let wait_until_closed = async {
+            while !is_peer_closed() {
+                cluster.node.runtime.sleep(CLOSE_POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = wait_until_closed => None,
+            response = Box::pin(self.answer(cluster)) => Some(response),
+        }
     }
 }
