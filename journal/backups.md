@@ -51,6 +51,21 @@ inherited the earlier ones; the protected set then had to follow the chain. Lett
 A new cluster that backs up to the lost cluster's location must not displace that cluster's backups with empty ones. So retention counts for each
 cluster, and a restore refuses to guess between clusters.
 
+## A lost catalog
+
+At first a missing catalog made every writer fail, and readers saw an empty location: one object of a few KiB could void all backups. Each index now has a copy of its
+catalog entry. But an index does not prove that its backup is complete. A prune may have dropped the backup and paused before its deletions, or may have ended the run just before
+an attempt wrote the index.
+
+| Option | Result |
+|---|---|
+| A second copy of the catalog | It is written after the first, so it can be stale, and a stale catalog makes newer backups garbage. |
+| Keep only the indexes whose records and packs all exist | A listing then costs a read of every record, and one missing pack would make 40,000 intact volumes garbage. It also does not stop the paused prune. |
+| **Keep every index, and rely on none** | A recovered backup is no base and does not count for `--keep`. The price is one full transfer. |
+
+The lost catalog's last run is unknown, since a pruned run leaves nothing, and the paused prune deletes every unreferenced object up to that number. A fixed gap
+would repeat its numbers after a second loss, so the gap is the Unix time. Two attempts of one run can each leave an index, and nothing shows which of them completed it, so both become backups.
+
 ## The restore
 
 Copying the segments back under their old identifiers would be fastest. But it cannot restore into the same cluster or under a new name, and it
@@ -78,8 +93,10 @@ rolling restart to add them.
 
 ## Measurements
 
+### First version
+
 These are single runs of `scripts/run-backup-benchmark` with a debug build (`opt-level = 1`), on 8 cores of a busy 32-core AMD EPYC host. Both stores were
-in memory with 50 ms of latency, and shared 4 cores with the clients. The full sizes, 20 GiB and 40,000 volumes, and a release build have not been run.
+in memory with 50 ms of latency, and shared 4 cores with the clients.
 
 | One server with 4 cores and no client; a full 4 GiB volume that compresses to 2.1 GiB | Time | Of the volume's size | CPU |
 |---|---|---|---|
@@ -103,3 +120,63 @@ The first guess was that threads of lower priority would protect commits. They d
 
 Whether the server or the stores' shared cores delayed the commits is not known, nor why the load alone had twice its usual latency. A server whose
 volumes have clients now limits its backups to 64 MiB/s, as it does its compaction.
+
+### At full size
+
+`scripts/run-backup-benchmark` produced these figures with a release build, once each unless a cell has several. The host's load average was about 100 on 32 cores, so each is an upper bound.
+That build did not yet [check the objects that a backup shares, or verify before a prune](backup-retention.md). The volumes' first content compresses to half, and the changes do not compress.
+
+| Case | Time | Transferred |
+|---|---|---|
+| **One server with 4 cores, and a full 20 GiB volume** | | |
+| `create` | 37 s, or 555 MiB/s of the volume | 10.6 GiB, or 294 MiB/s |
+| `verify` | 30 s | 10.7 GiB |
+| `restore`, of a 4 GiB volume | 14 s, or 297 MiB/s of the volume | 2.1 GiB |
+| **The same server, and a full 1 GiB volume** | | |
+| First backup | 3.5 s | 533 MiB |
+| After 16 writes of 1 MiB | 1.4 s | 16.0 MiB |
+| After 256 scattered writes of 4 KiB | 1.4 s | 1.2 MiB |
+| After 4,096 scattered writes of 4 KiB | 1.9 s | 16.7 MiB |
+| After a compaction that rewrote 202 MiB | 1.7 s | 202 MiB |
+| First backup of such a volume with 1,000 forks, each with a write of 4 KiB | 84 s | 553 MiB, of which the volume has 544 |
+| **Four servers, which share 3 busy cores with both stores, and 40,000 small volumes with 3 snapshots each** | | |
+| First backup | 267 s | 2.5 GiB |
+| After a write of 1 MiB to 800 of them | 25, 101 and 77 s | 807 MiB |
+| `prune --keep 1` | 170 s | |
+| `verify` | 334 s | 4.8 GiB |
+| `restore` into a new cluster | 533 s | 4.7 GiB |
+
+| Goal | Result |
+|---|---|
+| 40,000 volumes with 2% changed in 5 minutes | Met: 25, 101 and 77 s on 3 cores. A compiler shared them during the last two runs, the prune, the verification and the restore. The volumes had 3 snapshots, since 30 do not fit into 30 GiB of memory. |
+| 500 MiB/s for each server | Met for the volume's size, 555 MiB/s, but not for its stored bytes, 294 MiB/s. A server with clients stays at 64 MiB/s. |
+| At most 1.5 times the changed bytes | Met: 1.00 for writes of 1 MiB, 1.01 for 64 KiB, and 1.04 to 1.2 for scattered 4 KiB. A compaction costs exactly what it rewrote. |
+| 1,000 forks store the template once | Met: 9 MiB more than the template, and 41 KiB after its deletion. |
+| Commit p99 rises by at most 10% | Met in two of three pairs, with 5% and 9%. The third had 41% with an unchanged median, and its cause is unknown. |
+
+The reference load alone again had a median of 130 ms, twice that of a cluster. The benchmark has one server, which has no peer to confirm its replies; that is a guess, and was not tested.
+
+A profile of a 4 GiB volume showed no hot function. The server used half a core in a backup and a third in a restore, so the limit was the sequence of round trips: each window of 512 MiB was
+listed, then transferred, and in a restore then written to the map. An experiment, which is in commit `28860883` only, listed the next window meanwhile, and let a restore write the previous one's map meanwhile too.
+
+| A full 3 GiB volume; debug builds, alternately | In sequence | Overlapped |
+|---|---|---|
+| `create` | 5.9 and 6.3 s | 8.3 and 4.5 s |
+| `verify` | 4.9 and 4.0 s | 3.3 and 3.6 s |
+| `restore` | 10.4 and 10.2 s | 8.8 and 8.3 s |
+
+The guess was a factor of two, and the gain is about a fifth. The run of 8.3 s took twice the CPU time of the other, with the same binary. The peak RSS did not change. What remains is the
+budget of 128 MiB, of which a restore uses half, and the drain of its batches at the end of each window.
+
+The worst gap was elsewhere. Every fork of a real template counts as a large volume, and a server admitted six of those at once, for their whole task. So 1,000 forks took 84 s, and 31 s when none had changed but all had an
+owner. Their restore did not finish within the 40 s that remained of that run. In the same experiment, the permit covered only the walk and the transfer. Admitting a volume by the size of its change would be better still. It was not built, because one step of a walk loads up to
+2,048 leaves before it knows that size, which 64 tasks cannot afford.
+
+### An independent test
+
+An independent test, by a model, ran backups, prunes and collections against four real servers that were killed or paused every few seconds. Its volumes had both classes, and were written, forked, snapshotted and deleted meanwhile. It destroyed the
+bucket, restored four of the backups into clusters with other numbers of shards and further kills, and compared each volume with its history. It found no wrong content. It did find that the repetition of an interrupted restore left the first
+attempt's temporary volumes for a day. The simulator then found that a catalog that was corrupted again during its repair failed the request.
+
+Three of the nine mutations survived 100 seeds: the skip of an owned volume, the deletion of a later run's objects, and the missing pin of a restored fork. Each needs an order that random faults rarely give. The final phase of a seed now has all three:
+a durable write between two backups, a prune whose listing is delayed past the start of a run, and collections between the restore and the comparison.

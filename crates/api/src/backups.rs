@@ -63,6 +63,10 @@ pub struct BackupInfo {
     pub omitted_volume_count: u64,
     /// The bytes that the request that completed it wrote to the location.
     pub transferred_bytes: u64,
+    /// It was found after the loss of the location's catalog, and a prune may have deleted parts of it.
+    /// If an earlier release wrote it, its cluster is `ffffffffffffffff` and its times are zero.
+    #[serde(default)]
+    pub is_recovered: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -83,7 +87,7 @@ pub struct IncompleteBackupInfo {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct BackupList {
-    /// Oldest first.
+    /// In the order of their completion.
     pub backups: Vec<BackupInfo>,
     pub incomplete_backups: Vec<IncompleteBackupInfo>,
 }
@@ -137,7 +141,10 @@ pub struct RestoreBackupReport {
     pub transferred_bytes: u64,
     /// The volumes come from another cluster, so their names without a token are refused until a reset.
     pub needs_export_reset: bool,
-    /// The volumes that could not be restored.
+    /// The cluster settings that differ from those of the backup's cluster, and were not applied.
+    #[serde(default)]
+    pub skipped_settings: Vec<String>,
+    /// The volumes that could not be restored, among them those that the backup omits.
     pub problems: Vec<Problem>,
 }
 
@@ -160,6 +167,9 @@ pub struct PruneBackupsReport {
     pub removed_backups: Vec<u64>,
     /// The removed backups whose objects remain for an incomplete backup, until a later prune.
     pub deferred_backups: Vec<u64>,
+    /// The remaining backups that lack an object, and so do not count for `keep`.
+    #[serde(default)]
+    pub damaged_backups: Vec<u64>,
     pub deleted_object_count: u64,
     pub deleted_bytes: u64,
 }

@@ -6,16 +6,22 @@
 //! catalog shows to be garbage, and a prune can pause for any time.
 
 use snapdisk_api::{ApiError, BackupInfo, ErrorCode};
-use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_record, swap_record};
-use snapdisk_runtime::Runtime;
+use snapdisk_format::envelope::Record;
+use snapdisk_records::{ObjectError, Versioned, find_record_damage, read_required_record};
+use snapdisk_store::{ETag, PutOutcome};
 
-use crate::format::{Backup, CATALOG_KEY, Catalog, INDEXES_PREFIX, Run, RunNumber, Scope};
+use crate::format::{
+    Backup, CATALOG_KEY, Catalog, LOCATION_FORMAT_VERSION, RECOVERED_CATALOG_FORMAT_VERSION, Run,
+    RunNumber, Scope,
+};
 use crate::location::LocationClient;
 
+/// Each further repair requires that the catalog was damaged again during the previous one.
+const MAX_REPAIR_COUNT: u32 = 10;
 const MAX_ENTRY_COUNT: usize = 10_000;
 
 impl Catalog {
-    /// Returns the backups that users see, oldest first.
+    /// Returns the backups that users see, in the order of their completion.
     pub fn iterate_live_backups(&self) -> impl DoubleEndedIterator<Item = &Backup> {
         self.backups.iter().filter(|backup| backup.retired_after_run.is_none())
     }
@@ -24,7 +30,7 @@ impl Catalog {
         self.open_runs.iter().any(|run| run.number == number)
     }
 
-    /// Returns the number of the open run of `scope`, which it opens if there is none.
+    /// Numbers a new attempt. Returns the open run of `scope`, which it opens if there is none.
     pub fn join_run(
         &mut self,
         scope: Scope,
@@ -34,6 +40,7 @@ impl Catalog {
         let mut runs = self.open_runs.iter_mut();
         if let Some(run) = runs.find(|run| (run.scope, run.is_full) == (scope, is_full)) {
             run.started_at_unix_seconds = started_at_unix_seconds;
+            self.last_run += 1;
             return Ok(run.number);
         }
         if self.backups.len() + self.open_runs.len() >= MAX_ENTRY_COUNT {
@@ -46,9 +53,14 @@ impl Catalog {
     }
 
     /// Does nothing if the run has ended, since a prune may then have deleted its objects.
-    pub fn complete_run(&mut self, backup: &Backup) {
+    ///
+    /// A full backup ends its cluster's incremental runs. They build on the backups whose damage it
+    /// may repair, and the backup that completes last is the next base.
+    pub fn complete_run(&mut self, backup: &Backup, is_full: bool) {
         if self.is_run_open(backup.number) {
-            self.open_runs.retain(|run| run.number != backup.number);
+            let is_outdated =
+                |run: &Run| is_full && !run.is_full && run.scope.cluster == backup.scope.cluster;
+            self.open_runs.retain(|run| run.number != backup.number && !is_outdated(run));
             self.backups.push(backup.clone());
         }
     }
@@ -84,50 +96,82 @@ impl Backup {
             snapshot_count: self.snapshot_count,
             omitted_volume_count: self.omitted_volume_count,
             transferred_bytes: self.transferred_bytes,
+            is_recovered: self.is_recovered(),
         }
     }
 }
 
 impl LocationClient {
-    /// Returns an empty catalog for a location without one.
+    /// Rebuilds a missing or corrupt catalog, without storing the result.
     pub async fn read_catalog(&self) -> Result<Catalog, ObjectError> {
-        let stored = read_record(&self.store, CATALOG_KEY).await?;
-        Ok(stored.map(|stored| stored.value).unwrap_or_default())
+        match self.read_object(CATALOG_KEY).await {
+            Err(error) if error.is_damage() => self.rebuild_catalog().await,
+            result => result,
+        }
     }
 
-    /// Returns a stored catalog that the idempotent `edit` leaves unchanged, or its stored result.
+    /// Returns a stored catalog that `edit` leaves unchanged, or its stored result. After a conflict,
+    /// `edit` can get a catalog that has its earlier result.
     pub async fn edit_catalog(
         &self,
-        runtime: &Runtime,
         mut edit: impl FnMut(&mut Catalog) -> Result<(), ApiError>,
     ) -> Result<Catalog, ApiError> {
-        let mut stored = self.read_catalog_for_edit().await?;
         loop {
-            let current = stored.as_deref().cloned().unwrap_or_default();
-            let mut next = current.clone();
+            let stored = self.read_or_create_catalog().await?;
+            let mut next = stored.value.clone();
             edit(&mut next)?;
-            if next == current {
-                return Ok(current);
-            }
-            next.commit_id = runtime.random_u64();
-            let etag = stored.as_ref().map(|stored| &stored.etag);
-            match swap_record(&self.store, CATALOG_KEY, etag, next).await? {
-                SwapOutcome::Applied(applied) => return Ok(applied.value),
-                SwapOutcome::Superseded(other) => stored = Some(other),
+            if next == stored.value || self.swap_catalog(Some(&stored.etag), &mut next).await? {
+                return Ok(next);
             }
         }
     }
 
-    /// A new catalog would repeat the numbers of a lost one, and make all of its backups garbage.
-    async fn read_catalog_for_edit(&self) -> Result<Option<Versioned<Catalog>>, ObjectError> {
-        if let Some(stored) = read_record(&self.store, CATALOG_KEY).await? {
-            return Ok(Some(stored));
+    /// Makes every replacement fail that is based on an earlier read of the catalog.
+    pub async fn fence_catalog(&self) -> Result<(), ObjectError> {
+        let Versioned { mut value, etag } = self.read_or_create_catalog().await?;
+        self.swap_catalog(Some(&etag), &mut value).await.map(drop)
+    }
+
+    /// Returns `false` if another write is current, before which this one may have been applied.
+    pub async fn swap_catalog(
+        &self,
+        expected: Option<&ETag>,
+        next: &mut Catalog,
+    ) -> Result<bool, ObjectError> {
+        next.commit_id = self.runtime.random_u64();
+        let version = match next.backups.iter().any(Backup::is_recovered) {
+            true => RECOVERED_CATALOG_FORMAT_VERSION,
+            false => LOCATION_FORMAT_VERSION,
+        };
+        let bytes = next.encode_with_version(CATALOG_KEY, version);
+        let outcome = self.store.compare_and_swap(CATALOG_KEY, expected, bytes).await?;
+        Ok(matches!(outcome, PutOutcome::Applied(_)))
+    }
+
+    pub async fn read_or_create_catalog(&self) -> Result<Versioned<Catalog>, ObjectError> {
+        let mut repair_count = 0;
+        loop {
+            match read_required_record(&self.store, CATALOG_KEY).await {
+                Err(error) if error.is_damage() && repair_count < MAX_REPAIR_COUNT => {}
+                result => return result,
+            }
+            self.repair_catalog().await?;
+            repair_count += 1;
         }
-        let has_index = !self.store.list_page(INDEXES_PREFIX, None).await?.objects.is_empty();
-        match read_record(&self.store, CATALOG_KEY).await? {
-            None if has_index => Err(ObjectError::Missing { key: CATALOG_KEY.to_owned() }),
-            stored => Ok(stored),
+    }
+
+    /// Replaces a missing or certainly corrupt catalog with a rebuilt one.
+    async fn repair_catalog(&self) -> Result<(), ObjectError> {
+        let Some(damage) = find_record_damage::<Catalog>(&self.store, CATALOG_KEY).await? else {
+            return Ok(());
+        };
+        damage.require_proof()?;
+        let mut catalog = self.rebuild_catalog().await?;
+        // The first run of a location also finds no catalog.
+        if self.swap_catalog(damage.get_etag(), &mut catalog).await? && catalog.last_run > 0 {
+            tracing::warn!(location = self.name, "rebuilt the corrupt or missing {CATALOG_KEY}");
         }
+        Ok(())
     }
 }
 
@@ -138,34 +182,22 @@ mod tests {
     const SCOPE: Scope = Scope { cluster: 1, selection: None };
 
     fn create_backup(number: RunNumber) -> Backup {
-        Backup {
-            number,
-            scope: SCOPE,
-            index_id: 0,
-            request_id: 0,
-            started_at_unix_seconds: 0,
-            completed_at_unix_seconds: 0,
-            volume_count: 0,
-            snapshot_count: 0,
-            omitted_volume_count: 0,
-            transferred_bytes: 0,
-            retired_after_run: None,
-        }
+        Backup { number, scope: SCOPE, ..Backup::default() }
     }
 
     #[test]
     fn retired_backup_stays_until_the_runs_that_may_reference_it_have_ended() {
         let mut catalog = Catalog::default();
         assert_eq!(catalog.join_run(SCOPE, false, 0), Ok(1));
-        catalog.complete_run(&create_backup(1));
+        catalog.complete_run(&create_backup(1), false);
         assert_eq!(catalog.join_run(SCOPE, false, 0), Ok(2));
         assert_eq!(catalog.join_run(SCOPE, false, 0), Ok(2));
         catalog.remove_entries(|number| number == 1);
         assert_eq!((catalog.backups.len(), catalog.iterate_live_backups().count()), (1, 0));
-        assert_eq!(catalog.join_run(SCOPE, true, 0), Ok(3));
+        assert_eq!(catalog.join_run(SCOPE, true, 0), Ok(4));
         catalog.remove_entries(|number| number == 2);
-        catalog.complete_run(&create_backup(2));
+        catalog.complete_run(&create_backup(2), false);
         assert_eq!(catalog.backups, []);
-        assert_eq!([1, 2, 3, 4].map(|it| catalog.has_run_ended(it)), [true, true, false, false]);
+        assert_eq!([1, 2, 4, 5].map(|it| catalog.has_run_ended(it)), [true, true, false, false]);
     }
 }

@@ -1,5 +1,6 @@
 //! The dependencies and the limits that all backup work of one server shares.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,9 +8,9 @@ use async_trait::async_trait;
 use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_blockmap::object_cache::ObjectCache;
 use snapdisk_catalog::{Creator, Router};
-use snapdisk_format::Feature;
 use snapdisk_format::manifest::Manifest;
-use snapdisk_records::Versioned;
+use snapdisk_format::{Feature, VolumeId};
+use snapdisk_records::{ObjectError, Versioned};
 use snapdisk_runtime::{ByteBudget, RateLimiter, Runtime};
 use snapdisk_store::{Store, read_store_id};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -53,8 +54,17 @@ pub trait BackupHost: Router {
     /// Returns once the stored root has every write that was flushed before the call.
     async fn checkpoint_volume(&self, manifest: Versioned<Manifest>) -> Result<(), ApiError>;
 
+    /// Returns the volumes that have an object other than their manifest, without using the index.
+    async fn list_volumes_with_objects(
+        &self,
+        store: &Store,
+    ) -> Result<BTreeSet<VolumeId>, ObjectError>;
+
     /// Reports whether a volume of this server has a client.
     fn has_clients(&self) -> bool;
+
+    /// Returns `false` while this server drains, as it does without a path to a shard.
+    fn is_serving(&self) -> bool;
 }
 
 /// One per server.

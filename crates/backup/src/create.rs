@@ -1,11 +1,13 @@
 //! The coordinator of a backup: it plans which volumes have changed, and completes the run.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 
+use futures::StreamExt;
 use snapdisk_api::{ApiError, BackupReport, CreateBackupRequest, ErrorCode, Problem, RequestId};
 use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord};
 use snapdisk_format::{SnapshotId, VolumeId};
-use snapdisk_records::{ObjectError, list_complete_index, read_required_record};
+use snapdisk_records::{ObjectError, read_required_record};
 
 use crate::Context;
 use crate::dispatch::{
@@ -13,12 +15,14 @@ use crate::dispatch::{
 };
 use crate::family::plan_levels;
 use crate::format::{Backup, Catalog, Index, IndexEntry, RecordId, RunNumber, Scope};
+use crate::inspection::{InspectedRecord, RecordInspector};
 use crate::location::{Access, LocationClient};
 use crate::tasks::copy::CopyTask;
 use crate::tasks::scan::{ScanTask, ScannedVolume};
 use crate::tenants::read_quotas;
+use crate::volume_listing::list_all_volumes;
 
-/// Each further attempt requires that another request has completed the run, or a prune has ended it.
+/// Each further attempt requires that another request has completed or ended the run.
 const MAX_ATTEMPT_COUNT: u32 = 3;
 /// Bounds the search for each volume's latest record among the backups of single volumes.
 const MAX_BASE_COUNT: usize = 256;
@@ -56,7 +60,7 @@ pub async fn create_backup(
             }
             context.runtime.mark_coverage("backup_run_ended_by_other_request");
         }
-        let message = "other requests have completed or pruned this backup's run repeatedly";
+        let message = "other requests have completed or ended this backup's run repeatedly";
         Err(ApiError::new(ErrorCode::Unavailable, message))
     };
     let report = location.run_until_outage(attempts).await?;
@@ -104,18 +108,22 @@ impl Coordinator<'_> {
         let (context, location) = (self.context, self.location);
         let started_at_unix_seconds = context.get_unix_seconds();
         // A wrong name must not leave an open run.
-        let scan = self.scan_volumes().await?;
+        if !self.names.is_empty() {
+            self.scan_volumes().await?;
+        }
         let mut run = 0;
         let join_run = |catalog: &mut Catalog| {
-            if self.find_own_report(catalog).is_none() {
+            if self.find_own_backup(catalog).is_none() {
                 run = catalog.join_run(self.scope, self.request.full, started_at_unix_seconds)?;
             }
             Ok(())
         };
-        let catalog = location.edit_catalog(&context.runtime, join_run).await?;
-        if let Some(report) = self.find_own_report(&catalog) {
-            return Ok(Some(report));
+        let catalog = location.edit_catalog(join_run).await?;
+        if let Some(backup) = self.find_own_backup(&catalog) {
+            return self.read_report(backup).await.map(Some);
         }
+        // The scan follows the attempt's number, so it sees what preceded every lower number.
+        let scan = self.scan_volumes().await?;
         let Copies { entries, transferred_bytes, problems } =
             self.copy_volumes(&catalog, run, scan).await?;
         if !problems.is_empty() && !self.request.omit_failed {
@@ -125,13 +133,9 @@ impl Coordinator<'_> {
         }
         let ClusterRecord { settings, settings_source, .. } =
             read_required_record(&context.store, CLUSTER_RECORD_KEY).await?.value;
-        let index = Index {
-            settings,
-            is_retention_unknown: settings_source.is_retention_unknown(),
-            tenants: read_quotas(context, &entries, self.names.is_empty()).await?,
-            volumes: remove_duplicate_names(entries.into_values().collect()),
-        };
-        let named = || index.volumes.iter().filter(|entry| entry.name.is_some());
+        let tenants = read_quotas(context, &entries, self.names.is_empty()).await?;
+        let volumes = remove_duplicate_names(entries.into_values().collect());
+        let named = || volumes.iter().filter(|entry| entry.name.is_some());
         let mut backup = Backup {
             number: run,
             scope: self.scope,
@@ -144,32 +148,62 @@ impl Coordinator<'_> {
             omitted_volume_count: problems.len() as u64,
             transferred_bytes,
             retired_after_run: None,
+            recovered_index_key: None,
+        };
+        let index = Index {
+            settings,
+            is_retention_unknown: settings_source.is_retention_unknown(),
+            volumes,
+            tenants,
+            backup: Some(backup.clone()),
+            start: Some(catalog.get_attempt_start()),
+            omitted_volumes: problems,
         };
         backup.transferred_bytes += location.create_object(&backup.get_index_key(), &index).await?;
         let complete_run = |catalog: &mut Catalog| {
-            catalog.complete_run(&backup);
+            catalog.complete_run(&backup, self.request.full);
             Ok(())
         };
-        let catalog = location.edit_catalog(&context.runtime, complete_run).await?;
-        Ok(self.find_own_report(&catalog).map(|report| BackupReport { problems, ..report }))
+        let catalog = location.edit_catalog(complete_run).await?;
+        match self.find_own_backup(&catalog) {
+            None => Ok(None),
+            // Another attempt of this request has completed the run, with its own omissions.
+            Some(own) if own.index_id != backup.index_id => self.read_report(own).await.map(Some),
+            Some(own) => Ok(Some(BackupReport {
+                backup: Some(own.describe_backup()),
+                problems: index.omitted_volumes,
+            })),
+        }
     }
 
-    fn find_own_report(&self, catalog: &Catalog) -> Option<BackupReport> {
+    fn find_own_backup<'c>(&self, catalog: &'c Catalog) -> Option<&'c Backup> {
         let identity = (self.request_id.0, self.scope);
-        let backup = catalog.backups.iter().find(|it| (it.request_id, it.scope) == identity)?;
-        Some(BackupReport { backup: Some(backup.describe_backup()), problems: Vec::new() })
+        let mut backups = catalog.backups.iter().filter(|it| !it.is_recovered());
+        backups.find(|it| (it.request_id, it.scope) == identity)
+    }
+
+    /// Returns the report of the attempt that has completed `backup`.
+    async fn read_report(&self, backup: &Backup) -> Result<BackupReport, ApiError> {
+        let mut problems = Vec::new();
+        if backup.omitted_volume_count > 0 {
+            let index: Index = self.location.read_object(&backup.get_index_key()).await?;
+            problems = index.list_omissions(backup);
+        }
+        Ok(BackupReport { backup: Some(backup.describe_backup()), problems })
     }
 
     async fn scan_volumes(&mut self) -> Result<Scan, ApiError> {
+        let mut scan = Scan::default();
         let (names, tasks): (Vec<_>, Vec<_>) = if self.names.is_empty() {
-            let entries = list_complete_index(&self.context.store).await?.into_iter();
+            let (entries, problems) = list_all_volumes(self.context).await?;
+            scan.problems = problems;
+            let entries = entries.into_iter();
             entries.map(|it| (it.name.clone(), ScanTask::IndexEntry(it.name, it.volume))).unzip()
         } else {
             self.names.iter().map(|name| (name.clone(), ScanTask::Name(name.clone()))).unzip()
         };
         self.dispatcher.start_progress(tasks.len());
         self.dispatcher.stop_progress();
-        let mut scan = Scan::default();
         for (name, result) in names.into_iter().zip(self.dispatcher.run_tasks(tasks).await?) {
             match result {
                 Ok(Some(volume)) if !volume.is_temporary => {
@@ -202,13 +236,19 @@ impl Coordinator<'_> {
         run: RunNumber,
         mut scan: Scan,
     ) -> Result<Copies, ApiError> {
-        let (bases, run_records) =
+        let (mut bases, mut run_records) =
             futures::try_join!(self.read_bases(catalog), self.list_run_records(run))?;
         let mut copies =
             Copies { problems: std::mem::take(&mut scan.problems), ..Copies::default() };
         let find_known_parent =
             |id| scan.find_parent(id).filter(|it| scan.volumes.contains_key(it));
         let levels = plan_levels(&scan.selected, find_known_parent);
+        let volumes = levels.iter().flatten().flat_map(|&id| [Some(id), scan.find_parent(id)]);
+        let get_records = |id| [run_records.get(&id), bases.get(&id).map(|base| &base.record)];
+        let records = volumes.flatten().flat_map(get_records).flatten().copied().collect();
+        let damaged_records = self.find_damaged_records(records).await?;
+        bases.retain(|_, base| !damaged_records.contains(&base.record));
+        run_records.retain(|_, record| !damaged_records.contains(record));
         let mut fork_sources = BTreeMap::<VolumeId, BTreeSet<SnapshotId>>::new();
         for origin in levels.iter().flatten().filter_map(|id| scan.volumes[id].origin) {
             fork_sources.entry(origin.volume).or_default().insert(origin.snapshot);
@@ -257,7 +297,31 @@ impl Coordinator<'_> {
         Ok(copies)
     }
 
-    /// Returns each volume's entry in the newest backup that has it. `catalog` must list this run as open.
+    /// Returns the `records` on which no copy may build, since it would inherit their damage.
+    async fn find_damaged_records(
+        &self,
+        records: BTreeSet<RecordId>,
+    ) -> Result<BTreeSet<RecordId>, ObjectError> {
+        let inspector = RecordInspector::new(self.location);
+        let mut results = pin!(inspector.inspect_records(Vec::from_iter(records)));
+        let mut damaged_records = BTreeSet::new();
+        while let Some((id, result)) = results.next().await {
+            let key = match result {
+                Ok(InspectedRecord { damaged_pack: None, .. }) => continue,
+                Ok(InspectedRecord { damaged_pack: Some(pack), .. }) => pack.get_key(),
+                Err(error) if error.is_damage() => id.get_key(),
+                Err(error) => return Err(error),
+            };
+            self.context.runtime.mark_coverage("backup_base_damaged");
+            let volume = id.get_volume();
+            tracing::warn!(%volume, key, "a backup object is lost or damaged; copying the volume again");
+            damaged_records.insert(id);
+        }
+        Ok(damaged_records)
+    }
+
+    /// Returns each volume's entry in the last completed backup that has it. `catalog` must list this
+    /// run as open.
     async fn read_bases(
         &self,
         catalog: &Catalog,
@@ -265,6 +329,7 @@ impl Coordinator<'_> {
         let mut bases = BTreeMap::<VolumeId, IndexEntry>::new();
         let backups = catalog.iterate_live_backups().rev();
         let backups = backups.filter(|it| it.scope.cluster == self.scope.cluster);
+        let backups = backups.filter(|it| !it.is_recovered());
         let max_count = if self.request.full { 0 } else { MAX_BASE_COUNT };
         for backup in Vec::from_iter(backups.take(max_count)) {
             let index: Index = match self.location.read_object(&backup.get_index_key()).await {

@@ -7,21 +7,30 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use snapdisk_api::Problem;
 use snapdisk_format::cluster::Settings;
 use snapdisk_format::envelope::Record;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::root::Root;
 use snapdisk_format::{SegmentId, SnapshotId, VolumeId};
 
+/// The frame version of a location's objects, whatever the writer's own version, so that clusters of
+/// several releases can share a location. An earlier release drops unknown fields when it replaces the
+/// catalog, so a new field belongs into an immutable object.
+pub const LOCATION_FORMAT_VERSION: u16 = 4;
+/// The frame version of a catalog with a recovered backup, on which an earlier release would rely.
+pub const RECOVERED_CATALOG_FORMAT_VERSION: u16 = 5;
+
 pub const CATALOG_KEY: &str = "backups/catalog";
 pub const INDEXES_PREFIX: &str = "backups/indexes/";
 pub const RECORDS_PREFIX: &str = "backups/records/";
 pub const PACKS_PREFIX: &str = "backups/packs/";
 
-/// Numbers the runs of one location, from 1. A complete backup keeps the number of its run.
+/// Numbers the attempts of one location, from 1. A run has the number of its first attempt, and a
+/// complete backup that of its run.
 pub type RunNumber = u64;
 
-fn parse_hex(text: &str) -> Option<u64> {
+pub fn parse_hex(text: &str) -> Option<u64> {
     u64::from_str_radix(text, 16).ok()
 }
 
@@ -46,13 +55,16 @@ impl Record for Catalog {
 }
 
 /// Identifies a series of backups, for the continuation of a run and for retention.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Scope {
     /// The store's identifier, XORed with the cluster generation.
     pub cluster: u64,
     /// A digest of the requested names, or `None` for all volumes.
     pub selection: Option<u64>,
 }
+
+/// The cluster of a recovered backup whose index has no catalog entry.
+pub const UNKNOWN_CLUSTER: u64 = u64::MAX;
 
 /// A backup that has started. Any number of attempts may work on it, and the first to end completes it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,7 +77,7 @@ pub struct Run {
     pub started_at_unix_seconds: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Backup {
     pub number: RunNumber,
     pub scope: Scope,
@@ -81,15 +93,31 @@ pub struct Backup {
     pub transferred_bytes: u64,
     /// Set by a prune, to the catalog's `last_run`. No later run references this backup's objects.
     pub retired_after_run: Option<RunNumber>,
+    /// Set if the entry was rebuilt from its index, after the loss of the catalog.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovered_index_key: Option<String>,
 }
 
 impl Backup {
     pub fn get_index_key(&self) -> String {
-        format!("{INDEXES_PREFIX}{:016x}/{:016x}", self.number, self.index_id)
+        let format_key = || format!("{INDEXES_PREFIX}{:016x}/{:016x}", self.number, self.index_id);
+        self.recovered_index_key.clone().unwrap_or_else(format_key)
+    }
+
+    pub fn is_recovered(&self) -> bool {
+        self.recovered_index_key.is_some()
     }
 }
 
-/// The content of one backup.
+/// The catalog as the attempt that completed a backup has left it, before it read any volume.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttemptStart {
+    /// The attempt's own number.
+    pub last_run: RunNumber,
+    pub open_runs: Vec<RunNumber>,
+}
+
+/// The content of one backup. Format version 4 wrote none of the fields that have a default.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Index {
     pub settings: Settings,
@@ -97,10 +125,33 @@ pub struct Index {
     pub volumes: Vec<IndexEntry>,
     /// Each tenant's quotas: the number of its volumes, and the sum of their sizes.
     pub tenants: BTreeMap<String, (Option<u64>, Option<u64>)>,
+    /// The backup's entry, for a rebuild of the catalog.
+    #[serde(default)]
+    pub backup: Option<Backup>,
+    #[serde(default)]
+    pub start: Option<AttemptStart>,
+    /// The volumes that could not be copied.
+    #[serde(default)]
+    pub omitted_volumes: Vec<Problem>,
 }
 
 impl Record for Index {
     const MAGIC: [u8; 4] = *b"SDBI";
+}
+
+impl Index {
+    /// Returns the omitted volumes of `backup`, or one problem for all of them if their names are unknown.
+    pub fn list_omissions(&self, backup: &Backup) -> Vec<Problem> {
+        let Backup { number, omitted_volume_count: count, .. } = *backup;
+        if count == self.omitted_volumes.len() as u64 {
+            return self.omitted_volumes.clone();
+        }
+        let message = format!(
+            "an earlier release has not recorded their names; compare `snapdisk backup list \
+             --backup {number}` with an earlier backup"
+        );
+        vec![Problem { volume: format!("{count} unnamed volumes"), message, is_unverified: false }]
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -179,8 +230,12 @@ pub struct Pack {
 }
 
 impl Pack {
+    pub fn get_run_prefix(run: RunNumber) -> String {
+        format!("{PACKS_PREFIX}{run:016x}/")
+    }
+
     pub fn get_key(&self) -> String {
-        format!("{PACKS_PREFIX}{:016x}/{:016x}", self.run, self.random)
+        format!("{}{:016x}", Self::get_run_prefix(self.run), self.random)
     }
 
     pub fn get_table_range(&self) -> Range<u64> {

@@ -7,26 +7,33 @@
 //! The server that receives a request coordinates it, and all servers execute its tasks.
 
 mod catalog;
+mod catalog_recovery;
 mod context;
 mod create;
 mod dispatch;
 mod family;
 mod format;
+mod inspection;
 mod list;
 mod location;
 mod map_window;
+mod order;
 mod packs;
 mod prune;
 mod restore;
+mod retention;
 mod schedule;
+mod schedule_change;
 mod schedule_record;
 mod tasks;
 mod tenants;
 mod verify;
+mod volume_listing;
 
 pub use context::{BackupConfig, BackupHost, Context};
 pub use create::create_backup;
 pub use dispatch::{ReportProgress, TaskDistributor};
+pub use format::CATALOG_KEY;
 pub use list::{list_backup_volumes, list_backups};
 pub use location::BackupConnector;
 pub use prune::prune_backups;

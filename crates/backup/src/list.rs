@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use snapdisk_api::{
     ApiError, BackupList, BackupLocation, BackupVolumeInfo, ErrorCode, IncompleteBackupInfo,
+    Problem,
 };
 use snapdisk_format::VolumeId;
 
 use crate::Context;
-use crate::format::{Backup, Catalog, Index, IndexEntry, RunNumber};
+use crate::format::{Backup, Catalog, Index, IndexEntry, RunNumber, UNKNOWN_CLUSTER};
 use crate::location::{Access, LocationClient};
+use crate::order::OrderedBackup;
 
 pub async fn list_backups(
     context: &Context,
@@ -55,55 +57,97 @@ pub(crate) struct Selection {
 }
 
 impl Selection {
+    /// Returns the volumes that a request for all volumes lacks, since the backup omits them.
+    pub fn list_omissions(&self, names: &[String]) -> Vec<Problem> {
+        let mut problems = self.index.list_omissions(&self.backup);
+        problems.retain(|_| names.is_empty());
+        for Problem { message, .. } in &mut problems {
+            let id = self.backup.number;
+            *message = format!(
+                "omitted from backup {id} ({message}); a restore by name takes the newest backup \
+                 that has the volume"
+            );
+        }
+        problems
+    }
+
     /// Returns the parent of volume `id`, if the backup has it.
     pub fn find_parent(&self, id: VolumeId) -> Option<VolumeId> {
         self.entries.get(&id)?.parent.filter(|parent| self.entries.contains_key(parent))
     }
 }
 
-/// Without `id`, chooses the newest backup that has all of `names` or, for no names, the newest
-/// backup of all volumes, and otherwise the newest one.
+/// Without `id`, chooses the backup with the latest start among those that have all of `names` or,
+/// for no names, among the backups of all volumes.
 pub(crate) async fn select_volumes(
     location: &LocationClient,
     id: Option<RunNumber>,
     names: &[String],
 ) -> Result<Selection, ApiError> {
     let catalog = location.read_catalog().await?;
-    let mut candidates = Vec::from_iter(catalog.iterate_live_backups().rev().cloned());
-    candidates.retain(|backup| id.is_none_or(|id| backup.number == id));
-    let location_name = &location.name;
-    // A new cluster's backup of nothing must not stand in for that of the lost cluster.
-    if candidates.iter().any(|backup| backup.scope.cluster != candidates[0].scope.cluster) {
-        let message = format!(
-            "{location_name} has backups of several clusters; choose one from `snapdisk backup \
-             list` with --backup"
-        );
-        return Err(ApiError::new(ErrorCode::InvalidArgument, message));
-    }
-    if names.is_empty() {
-        candidates.sort_by_key(|backup| backup.scope.selection.is_some());
-    }
+    let candidates = list_candidates(&location.name, &catalog, id, names.is_empty())?;
     let names = BTreeSet::from_iter(names);
-    let mut message = match id {
-        Some(id) => format!("{location_name} has no complete backup {id}"),
-        None => format!("{location_name} has no complete backup"),
-    };
+    let (mut newest, mut missing_name) = (None::<(OrderedBackup, Index, _)>, String::new());
     for backup in candidates {
-        let mut index: Index = location.read_object(&backup.get_index_key()).await?;
+        if newest.as_ref().is_some_and(|(newest, ..)| newest.has_started_after_end(&backup)) {
+            break;
+        }
+        let index: Index = location.read_object(&backup.get_index_key()).await?;
         let (mut selected, mut missing_names) = (BTreeSet::new(), names.clone());
         for entry in &index.volumes {
             if entry.name.as_ref().is_some_and(|it| names.is_empty() || missing_names.remove(it)) {
                 selected.insert(entry.record.get_volume());
             }
         }
-        let Some(missing_name) = missing_names.first() else {
-            let entries = index.volumes.drain(..).map(|it| (it.record.get_volume(), it)).collect();
-            return Ok(Selection { catalog, backup, index, entries, selected });
-        };
-        message = match id {
+        let candidate = OrderedBackup { backup, start: index.start.clone() };
+        if let Some(name) = missing_names.first() {
+            missing_name.clone_from(name);
+        } else if newest.as_ref().is_none_or(|(it, ..)| candidate.has_started_after_start(it)) {
+            newest = Some((candidate, index, selected));
+        }
+    }
+    let Some((OrderedBackup { backup, .. }, mut index, selected)) = newest else {
+        let location_name = &location.name;
+        let message = match id {
             Some(id) => format!("backup {id} has no volume {missing_name}"),
             None => format!("no backup in {location_name} has all named volumes ({missing_name})"),
         };
+        return Err(ApiError::new(ErrorCode::NotFound, message));
+    };
+    let entries = index.volumes.drain(..).map(|it| (it.record.get_volume(), it)).collect();
+    Ok(Selection { catalog, backup, index, entries, selected })
+}
+
+/// Returns at least one backup, in descending order of completion.
+fn list_candidates(
+    location_name: &str,
+    catalog: &Catalog,
+    id: Option<RunNumber>,
+    needs_all_volumes: bool,
+) -> Result<Vec<Backup>, ApiError> {
+    let mut candidates = Vec::from_iter(catalog.iterate_live_backups().rev().cloned());
+    candidates.retain(|backup| id.is_none_or(|id| backup.number == id));
+    let Some(Backup { scope, .. }) = candidates.first().cloned() else {
+        let suffix = id.map_or(String::new(), |id| format!(" {id}"));
+        let message = format!("{location_name} has no complete backup{suffix}");
+        return Err(ApiError::new(ErrorCode::NotFound, message));
+    };
+    if id.is_some() {
+        return Ok(candidates);
     }
-    Err(ApiError::new(ErrorCode::NotFound, message))
+    // A new cluster's backup of nothing must not stand in for that of the lost cluster.
+    let has_several_clusters = candidates.iter().any(|it| it.scope.cluster != scope.cluster);
+    let has_unknown_cluster = candidates.iter().any(|it| it.scope.cluster == UNKNOWN_CLUSTER);
+    candidates.retain(|backup| !needs_all_volumes || backup.scope.selection.is_none());
+    let cause = if has_unknown_cluster {
+        "has lost its catalog, and with it the clusters and times of some backups; choose one"
+    } else if has_several_clusters {
+        "has backups of several clusters; choose one"
+    } else if candidates.is_empty() {
+        "has no backup of all volumes; name the volumes, or choose a backup of named volumes"
+    } else {
+        return Ok(candidates);
+    };
+    let message = format!("{location_name} {cause} from `snapdisk backup list` with --backup");
+    Err(ApiError::new(ErrorCode::InvalidArgument, message))
 }

@@ -10,7 +10,6 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use snapdisk_blockmap::map::{MapItem, read_segment_table};
 use snapdisk_blockmap::object_cache::{ExtentSource, ObjectCache};
-use snapdisk_format::envelope::Record;
 use snapdisk_format::page::get_segment;
 use snapdisk_format::root::Root;
 use snapdisk_format::{Location, SegmentId, VolumeId, keys};
@@ -19,10 +18,10 @@ use snapdisk_store::Store;
 use tokio::sync::OnceCell;
 
 use crate::format::{Pack, PackTable, PackedRange};
+use crate::location::read_unproven_record;
 
 /// About 12 MiB. The cache of tables is emptied at this count.
 const MAX_CACHED_RANGE_COUNT: usize = 1 << 20;
-const MAX_TABLE_ATTEMPT_COUNT: usize = 3;
 const MAX_CONCURRENT_TABLE_READS: usize = 16;
 
 impl PackTable {
@@ -144,21 +143,10 @@ impl PackSet {
     }
 
     async fn read_table(&self, pack: Pack) -> Result<Arc<PackTable>, ObjectError> {
-        let (key, mut attempt_count) = (pack.get_key(), 0);
-        loop {
-            let Some(bytes) = self.store.get_range(&key, pack.get_table_range()).await? else {
-                return Err(ObjectError::Missing { key });
-            };
-            attempt_count += 1;
-            match PackTable::decode(&key, &bytes) {
-                Ok(table) => {
-                    self.count_cached_table(&table);
-                    return Ok(Arc::new(table));
-                }
-                Err(_) if attempt_count < MAX_TABLE_ATTEMPT_COUNT => {}
-                Err(cause) => return Err(ObjectError::from_decode_error(key, cause)),
-            }
-        }
+        let (key, range) = (pack.get_key(), pack.get_table_range());
+        let table = read_unproven_record(&self.store, &key, Some(range)).await?;
+        self.count_cached_table(&table);
+        Ok(Arc::new(table))
     }
 
     /// Returns `extent` with zeros for the ranges that no pack has, which fail any verification.

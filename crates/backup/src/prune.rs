@@ -1,161 +1,244 @@
 //! Removes backups from the catalog, and deletes the objects that no remaining one references.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use snapdisk_api::{ApiError, ErrorCode, PruneBackupsReport, PruneBackupsRequest};
+use snapdisk_api::{
+    ApiError, BackupLocation, ErrorCode, Problem, PruneBackupsReport, PruneBackupsRequest,
+};
 use snapdisk_records::ObjectError;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Context;
+use crate::dispatch::{Dispatcher, TaskDistributor};
 use crate::format::{
-    Catalog, INDEXES_PREFIX, Index, PACKS_PREFIX, RECORDS_PREFIX, RunNumber, VolumeRecord,
+    Backup, Catalog, INDEXES_PREFIX, Index, PACKS_PREFIX, RECORDS_PREFIX, RunNumber,
     parse_run_number,
 };
+use crate::list::select_volumes;
 use crate::location::{Access, LocationClient};
+use crate::retention::{Expiry, RetentionPlanner, RetentionPolicy};
+use crate::schedule_record::read_scheduled_keep;
+use crate::verify::verify_volumes;
 
-const MAX_CONCURRENT_RECORD_READS: usize = 128;
 /// A run without a new attempt for this long is ended. If it is still running, it starts again.
 const RUN_TIMEOUT_SECONDS: u64 = 7 * 24 * 3600;
 
 pub async fn prune_backups(
     context: &Context,
+    distributor: &dyn TaskDistributor,
     request: PruneBackupsRequest,
-) -> Result<PruneBackupsReport, ApiError> {
-    prune_cluster_backups(context, request, None).await
-}
-
-/// With `cluster`, `keep` applies only to that cluster's backups.
-pub(crate) async fn prune_cluster_backups(
-    context: &Context,
-    request: PruneBackupsRequest,
-    cluster: Option<u64>,
 ) -> Result<PruneBackupsReport, ApiError> {
     if request.keep == Some(0) {
         let message = "keep is 0, but must be at least 1; name a backup to delete the last one";
         return Err(ApiError::new(ErrorCode::InvalidArgument, message));
     }
-    let location = context.locations.open_location(&request.location, Access::Write).await?;
-    let prune = async {
-        let mut removed = BTreeSet::new();
-        let mut remove_entries = |catalog: &mut Catalog| {
-            let numbers = select_entries(catalog, &request, cluster, context.get_unix_seconds())?;
-            catalog.remove_entries(|number| numbers.contains(&number));
-            removed.extend(numbers);
-            Ok(())
-        };
-        let catalog = if request.dry_run {
-            let mut catalog = location.read_catalog().await?;
-            remove_entries(&mut catalog).map(|()| catalog)?
-        } else {
-            location.edit_catalog(&context.runtime, remove_entries).await?
-        };
-        let retired = catalog.backups.iter().filter(|it| it.retired_after_run.is_some());
-        let mut report = PruneBackupsReport {
-            removed_backups: removed.into_iter().collect(),
-            deferred_backups: retired.map(|backup| backup.number).collect(),
-            ..PruneBackupsReport::default()
-        };
-        let referenced_keys = match list_referenced_keys(&location, &catalog).await {
-            // A concurrent prune deletes the objects of the backups that it has dropped.
-            Err(error)
-                if error.is_damage()
-                    && location.read_catalog().await? != catalog
-                    && !request.dry_run =>
-            {
-                let message = format!("the location has changed during the prune: {error}");
-                return Err(ApiError::new(ErrorCode::Unavailable, message));
-            }
-            result => result?,
-        };
-        let is_garbage = |key: &str| {
-            parse_run_number(key).is_some_and(|run| catalog.has_run_ended(run))
-                && !referenced_keys.contains(&xxh3_64(key.as_bytes()))
-        };
-        for prefix in [INDEXES_PREFIX, RECORDS_PREFIX, PACKS_PREFIX] {
-            delete_garbage(&location, prefix, is_garbage, request.dry_run, &mut report).await?;
-        }
-        Ok(report)
-    };
-    location.run_until_outage(prune).await
+    run_prune(context, distributor, &request, None).await
 }
 
-/// Returns the live backups and the open runs that `request` removes.
-fn select_entries(
+/// Applies the `keep` that the schedule has at the time of the removal to this cluster's backups. It
+/// applies none once the schedule is removed, or has another location.
+pub(crate) async fn prune_scheduled_backups(
+    context: &Context,
+    distributor: &dyn TaskDistributor,
+    location: BackupLocation,
+) -> Result<PruneBackupsReport, ApiError> {
+    let keep = read_scheduled_keep(&context.store, &location).await?;
+    if keep.is_none() {
+        return Ok(PruneBackupsReport::default());
+    }
+    let request = PruneBackupsRequest { location, keep, ..Default::default() };
+    run_prune(context, distributor, &request, Some(context.read_cluster_id().await?)).await
+}
+
+async fn run_prune(
+    context: &Context,
+    distributor: &dyn TaskDistributor,
+    request: &PruneBackupsRequest,
+    scheduling_cluster: Option<u64>,
+) -> Result<PruneBackupsReport, ApiError> {
+    let location = context.locations.open_location(&request.location, Access::Write).await?;
+    let mut pruner = Pruner {
+        context,
+        location: &location,
+        request,
+        scheduling_cluster,
+        planner: RetentionPlanner::new(&location),
+        dispatcher: Dispatcher::new(distributor, &request.location, Access::Read, &|_| ()),
+        verified_pairs: BTreeSet::new(),
+        report: PruneBackupsReport::default(),
+    };
+    let prune = async {
+        let catalog = pruner.remove_entries().await?;
+        match pruner.planner.read_references(&catalog).await {
+            // The backup is retired, so a later prune can drop it without reading it.
+            Err(error) if error.is_damage() => return Ok(()),
+            result => result?,
+        }
+        for prefix in [INDEXES_PREFIX, RECORDS_PREFIX, PACKS_PREFIX] {
+            pruner.delete_garbage(&catalog, prefix).await?;
+        }
+        Ok(())
+    };
+    location.run_until_outage(prune).await?;
+    Ok(pruner.report)
+}
+
+struct Pruner<'a> {
+    context: &'a Context,
+    location: &'a LocationClient,
+    request: &'a PruneBackupsRequest,
+    /// Set for the prune of that cluster's schedule.
+    scheduling_cluster: Option<u64>,
+    planner: RetentionPlanner<'a>,
+    dispatcher: Dispatcher<'a>,
+    /// The indexes of a remaining and a removed backup, of which the first is no more damaged.
+    verified_pairs: BTreeSet<[u64; 2]>,
+    report: PruneBackupsReport,
+}
+
+impl Pruner<'_> {
+    /// Returns the resulting catalog. It reads the remaining backups first, so a failure removes none.
+    async fn remove_entries(&mut self) -> Result<Catalog, ApiError> {
+        let (location, request, cluster) = (self.location, self.request, self.scheduling_cluster);
+        let mut policy =
+            RetentionPolicy { removed_ids: &request.backups, keep: request.keep, cluster };
+        let mut removed = BTreeSet::new();
+        let catalog = loop {
+            let (stored, etag) = match request.dry_run {
+                true => (location.read_catalog().await?, None),
+                false => {
+                    location.read_or_create_catalog().await.map(|it| (it.value, Some(it.etag)))?
+                }
+            };
+            let mut numbers = select_runs(&stored, request, self.context.get_unix_seconds())?;
+            let selected = self.select_backups(&stored, &policy).await;
+            // A concurrent prune deletes the objects of the backups that it has dropped.
+            let has_damage =
+                selected.is_err() || !self.planner.list_damaged_backups(&stored).is_empty();
+            if has_damage && has_dropped_backup(&stored, &location.read_catalog().await?) {
+                continue;
+            }
+            numbers.extend(selected?);
+            // A change of the schedule after this read fences the catalog, so the swap then fails.
+            if cluster.is_some() {
+                let keep = read_scheduled_keep(&self.context.store, &request.location).await?;
+                if std::mem::replace(&mut policy.keep, keep) != keep {
+                    continue;
+                }
+            }
+            let mut next = stored.clone();
+            next.remove_entries(|number| numbers.contains(&number));
+            removed.extend(numbers);
+            let Some(etag) = etag.filter(|_| next != stored) else { break next };
+            if location.swap_catalog(Some(&etag), &mut next).await? {
+                break next;
+            }
+        };
+        // A swap with a conflict may or may not have removed its entries.
+        let live = BTreeSet::from_iter(catalog.iterate_live_backups().map(|it| it.number));
+        removed.retain(|number| !live.contains(number) && !catalog.is_run_open(*number));
+        let retired = catalog.backups.iter().filter(|it| it.retired_after_run.is_some());
+        self.report.removed_backups = removed.into_iter().collect();
+        self.report.deferred_backups = retired.map(|backup| backup.number).collect();
+        self.report.damaged_backups = self.planner.list_damaged_backups(&catalog);
+        Ok(catalog)
+    }
+
+    async fn select_backups(
+        &mut self,
+        catalog: &Catalog,
+        policy: &RetentionPolicy<'_>,
+    ) -> Result<BTreeSet<RunNumber>, ApiError> {
+        let plan = self.planner.select_backups(catalog, policy).await?;
+        for expiry in plan.expiries.into_values() {
+            self.verify_successor(expiry).await?;
+        }
+        Ok(plan.removed_ids)
+    }
+
+    /// Fails unless a successor is intact in all that it does not share with the removed backups. A
+    /// listing shows no altered byte, and so each prune reads about what one backup has transferred.
+    async fn verify_successor(&mut self, expiry: Expiry) -> Result<(), ApiError> {
+        let Expiry { oldest_removed, successors } = expiry;
+        let get_pair = |successor: &Backup| [successor.index_id, oldest_removed.index_id];
+        if successors.iter().any(|it| self.verified_pairs.contains(&get_pair(it))) {
+            return Ok(());
+        }
+        let entries = match self.location.read_object(&oldest_removed.get_index_key()).await {
+            Err(error) if error.is_damage() => Vec::new(),
+            result => result.map(|index: Index| index.volumes)?,
+        };
+        let bases = entries.into_iter().map(|it| (it.record.get_volume(), it.record)).collect();
+        let mut result = Ok(());
+        for successor in &successors {
+            let id = successor.number;
+            let selection = select_volumes(self.location, Some(id), &[]).await?;
+            let report = verify_volumes(&mut self.dispatcher, &selection, &bases).await?;
+            let Some(Problem { volume, message, is_unverified }) = report.problems.first() else {
+                self.verified_pairs.insert(get_pair(successor));
+                return Ok(());
+            };
+            let cause = format!(
+                "no backup was removed, since volume {volume} of backup {id} cannot be read: {message}"
+            );
+            if *is_unverified {
+                return Err(ApiError::new(ErrorCode::Unavailable, cause));
+            }
+            let message = format!("{cause}; run `snapdisk backup create --full`");
+            result = Err(ApiError::new(ErrorCode::DataLoss, message));
+        }
+        result
+    }
+
+    async fn delete_garbage(&mut self, catalog: &Catalog, prefix: &str) -> Result<(), ApiError> {
+        let Self { location, request, planner, report, .. } = self;
+        let is_garbage = |key: &str| {
+            parse_run_number(key).is_some_and(|run| catalog.has_run_ended(run))
+                && !planner.is_referenced(key)
+        };
+        let mut cursor = None;
+        loop {
+            let page = location.store.list_page(prefix, cursor.as_deref()).await;
+            let mut page = page.map_err(ObjectError::from)?;
+            cursor = page.objects.last().map(|object| object.key.clone());
+            page.objects.retain(|object| is_garbage(&object.key));
+            report.deleted_object_count += page.objects.len() as u64;
+            report.deleted_bytes += page.objects.iter().map(|it| it.size_bytes).sum::<u64>();
+            if !request.dry_run && !page.objects.is_empty() {
+                // A rebuilt catalog can give new runs numbers that `catalog` shows as ended.
+                if location.read_catalog().await?.last_run < catalog.last_run {
+                    let message = "the catalog was rebuilt during the prune; repeat the prune";
+                    return Err(ApiError::new(ErrorCode::Unavailable, message));
+                }
+                let keys = Vec::from_iter(page.objects.into_iter().map(|object| object.key));
+                location.store.delete(&keys).await.map_err(ObjectError::from)?;
+            }
+            if !page.is_truncated {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// Reports whether a live backup of `earlier` is no longer one, or is only recovered, in `later`.
+fn has_dropped_backup(earlier: &Catalog, later: &Catalog) -> bool {
+    let get_identity = |backup: &Backup| (backup.index_id, backup.is_recovered());
+    let remaining = BTreeSet::from_iter(later.iterate_live_backups().map(get_identity));
+    earlier.iterate_live_backups().any(|backup| !remaining.contains(&get_identity(backup)))
+}
+
+/// Returns the open runs that `request` ends.
+fn select_runs(
     catalog: &Catalog,
     request: &PruneBackupsRequest,
-    cluster: Option<u64>,
     unix_seconds: u64,
 ) -> Result<BTreeSet<RunNumber>, ApiError> {
     // A repeated request names backups that are already removed, which is no error.
     if let Some(id) = request.backups.iter().find(|id| !(1..=catalog.last_run).contains(id)) {
         return Err(ApiError::new(ErrorCode::NotFound, format!("the location has no backup {id}")));
     }
-    let (mut numbers, mut kept_counts) = (BTreeSet::new(), BTreeMap::new());
-    for backup in catalog.iterate_live_backups().rev() {
-        let kept_count: &mut u32 = kept_counts.entry(backup.scope).or_default();
-        let is_expired = cluster.is_none_or(|cluster| cluster == backup.scope.cluster)
-            && request.keep.is_some_and(|keep| *kept_count >= keep);
-        if is_expired || request.backups.contains(&backup.number) {
-            numbers.insert(backup.number);
-        } else {
-            // A backup that lacks a volume must not displace the last one that has it.
-            *kept_count += u32::from(backup.omitted_volume_count == 0);
-        }
-    }
-    for run in &catalog.open_runs {
+    let runs = catalog.open_runs.iter().filter(|run| {
         let age_seconds = unix_seconds.saturating_sub(run.started_at_unix_seconds);
-        if age_seconds >= RUN_TIMEOUT_SECONDS || request.backups.contains(&run.number) {
-            numbers.insert(run.number);
-        }
-    }
-    Ok(numbers)
-}
-
-/// Returns the hashes of the keys that the backups of `catalog` reference. A collision only keeps
-/// garbage. Fails if any index or record is unreadable.
-async fn list_referenced_keys(
-    location: &LocationClient,
-    catalog: &Catalog,
-) -> Result<BTreeSet<u64>, ObjectError> {
-    let hash_key = |key: &str| xxh3_64(key.as_bytes());
-    let mut hashes = BTreeSet::new();
-    for backup in &catalog.backups {
-        let index_key = backup.get_index_key();
-        hashes.insert(hash_key(&index_key));
-        let index: Index = location.read_object(&index_key).await?;
-        let mut keys = Vec::from_iter(index.volumes.iter().map(|entry| entry.record.get_key()));
-        keys.retain(|key| hashes.insert(hash_key(key)));
-        let mut records = stream::iter(keys)
-            .map(|key| async move { location.read_object::<VolumeRecord>(&key).await })
-            .buffer_unordered(MAX_CONCURRENT_RECORD_READS);
-        while let Some(record) = records.try_next().await? {
-            hashes.extend(record.packs.iter().map(|pack| hash_key(&pack.get_key())));
-        }
-    }
-    Ok(hashes)
-}
-
-async fn delete_garbage(
-    location: &LocationClient,
-    prefix: &str,
-    is_garbage: impl Fn(&str) -> bool,
-    is_dry_run: bool,
-    report: &mut PruneBackupsReport,
-) -> Result<(), ObjectError> {
-    let mut cursor = None;
-    loop {
-        let mut page = location.store.list_page(prefix, cursor.as_deref()).await?;
-        cursor = page.objects.last().map(|object| object.key.clone());
-        page.objects.retain(|object| is_garbage(&object.key));
-        report.deleted_object_count += page.objects.len() as u64;
-        report.deleted_bytes += page.objects.iter().map(|object| object.size_bytes).sum::<u64>();
-        if !is_dry_run {
-            let keys = Vec::from_iter(page.objects.into_iter().map(|object| object.key));
-            location.store.delete(&keys).await?;
-        }
-        if !page.is_truncated {
-            return Ok(());
-        }
-    }
+        age_seconds >= RUN_TIMEOUT_SECONDS || request.backups.contains(&run.number)
+    });
+    Ok(runs.map(|run| run.number).collect())
 }

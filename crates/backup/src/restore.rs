@@ -7,7 +7,7 @@ use snapdisk_api::{ApiError, ErrorCode, RestoreBackupReport, RestoreBackupReques
 use snapdisk_format::VolumeId;
 use snapdisk_format::cluster::Settings;
 use snapdisk_format::manifest::RestoreOrigin;
-use snapdisk_records::{ObjectError, list_complete_index};
+use snapdisk_records::ObjectError;
 
 use crate::Context;
 use crate::dispatch::{
@@ -19,6 +19,7 @@ use crate::list::{Selection, select_volumes};
 use crate::location::{Access, LocationClient};
 use crate::tasks::restore::{ReleaseTask, RestoreTask};
 use crate::tasks::scan::ScanTask;
+use crate::volume_listing::has_user_volume;
 
 /// The settings of another cluster, which a restore applies before it creates a volume.
 pub struct RestoredSettings {
@@ -28,7 +29,8 @@ pub struct RestoredSettings {
     pub is_retention_unknown: bool,
 }
 
-pub async fn restore_backup<F: Future<Output = Result<(), ApiError>>>(
+/// `apply_settings` returns the names of the settings that it leaves different from the backup's.
+pub async fn restore_backup<F: Future<Output = Result<Vec<String>, ApiError>>>(
     context: &Context,
     distributor: &dyn TaskDistributor,
     request: RestoreBackupRequest,
@@ -49,9 +51,10 @@ pub async fn restore_backup<F: Future<Output = Result<(), ApiError>>>(
     let selection =
         location.run_until_outage(select_volumes(&location, request.backup, &names)).await?;
     let is_other_cluster = selection.backup.scope.cluster != context.read_cluster_id().await?;
+    let mut skipped_settings = Vec::new();
     if is_other_cluster {
         let reading = read_settings(context, &location, &selection, names.is_empty());
-        apply_settings(location.run_until_outage(reading).await?).await?;
+        skipped_settings = apply_settings(location.run_until_outage(reading).await?).await?;
     }
     let mut restorer = Restorer {
         report: RestoreBackupReport {
@@ -60,7 +63,8 @@ pub async fn restore_backup<F: Future<Output = Result<(), ApiError>>>(
             existing_volume_count: 0,
             transferred_bytes: 0,
             needs_export_reset: false,
-            problems: Vec::new(),
+            skipped_settings,
+            problems: selection.list_omissions(&names),
         },
         dispatcher: Dispatcher::new(distributor, &request.location, Access::Read, report_progress),
         selection: &selection,
@@ -97,21 +101,25 @@ async fn read_settings(
     let Index { mut settings, is_retention_unknown, .. } = selection.index.clone();
     // A credential that was revoked after this backup must stay revoked too.
     let scope = selection.backup.scope;
-    let newest =
-        selection.catalog.iterate_live_backups().rfind(|it| it.scope.cluster == scope.cluster);
-    if let Some(newest) = newest.filter(|&newest| *newest != selection.backup) {
-        match location.read_object::<Index>(&newest.get_index_key()).await {
-            Ok(index) => settings.revoked_credentials.extend(index.settings.revoked_credentials),
+    let mut later_backups = Vec::from_iter(selection.catalog.iterate_live_backups().rev());
+    later_backups.retain(|it| it.scope.cluster == scope.cluster);
+    let count = later_backups.iter().position(|it| it.number == selection.backup.number);
+    later_backups.truncate(count.unwrap_or_default());
+    for backup in later_backups {
+        match location.read_object::<Index>(&backup.get_index_key()).await {
+            Ok(index) => {
+                settings.revoked_credentials.extend(index.settings.revoked_credentials);
+                break;
+            }
             Err(error) if error.is_damage() => {
-                tracing::warn!(%error, "cannot read the revoked credentials of the newest backup");
+                tracing::warn!(%error, "cannot read the revoked credentials of a later backup");
             }
             Err(error) => return Err(error.into()),
         }
     }
     // Another retention could expire the snapshots of the volumes that the cluster already has.
-    let is_whole_cluster = has_all_names
-        && scope.selection.is_none()
-        && list_complete_index(&context.store).await?.is_empty();
+    let is_whole_cluster =
+        has_all_names && scope.selection.is_none() && !has_user_volume(context).await?;
     Ok(RestoredSettings { settings, is_whole_cluster, is_retention_unknown })
 }
 
@@ -128,6 +136,10 @@ impl Restorer<'_> {
     fn find_name(&self, id: VolumeId) -> Option<String> {
         let new_name = self.new_name.filter(|_| self.selection.selected.contains(&id));
         new_name.map(str::to_owned).or_else(|| self.selection.entries[&id].name.clone())
+    }
+
+    fn format_temporary_name(&self, id: VolumeId) -> String {
+        format!("restore-{:016x}-{id}", self.selection.backup.index_id)
     }
 
     fn create_origin(&self, volume: VolumeId, client_marker: Option<u64>) -> RestoreOrigin {
@@ -186,8 +198,7 @@ impl Restorer<'_> {
                 RestoreTask {
                     record: selection.entries[&id].record,
                     is_temporary: name.is_none(),
-                    name: name
-                        .unwrap_or(format!("restore-{:016x}-{id}", selection.backup.index_id)),
+                    name: name.unwrap_or_else(|| self.format_temporary_name(id)),
                     origin: self.create_origin(id, client_marker),
                     parent,
                 }
@@ -211,7 +222,25 @@ impl Restorer<'_> {
             }
         }
         self.dispatcher.stop_progress();
+        if self.report.existing_volume_count > 0 {
+            temporary_ids.extend(self.find_temporary_volumes().await?);
+        }
         self.release_fork_sources(temporary_ids).await
+    }
+
+    /// Returns the temporary volumes that an interrupted request for the same volumes has left.
+    async fn find_temporary_volumes(&mut self) -> Result<Vec<VolumeId>, ApiError> {
+        let selection = self.selection;
+        let volumes = plan_levels(&selection.selected, |id| selection.find_parent(id)).concat();
+        let parents =
+            BTreeSet::from_iter(volumes.into_iter().filter_map(|id| selection.find_parent(id)));
+        let tasks = parents.into_iter().map(|id| ScanTask::Name(self.format_temporary_name(id)));
+        let tasks = tasks.collect();
+        let found = self.dispatcher.run_tasks(tasks).await?.into_iter().flatten().flatten();
+        Ok(found
+            .filter(|it| it.is_temporary && it.restored_from.is_some())
+            .map(|it| it.id)
+            .collect())
     }
 
     /// A source that is not released here expires.

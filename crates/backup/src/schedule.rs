@@ -5,27 +5,23 @@
 use std::time::Duration;
 
 use snapdisk_api::{
-    ApiError, BackupInfo, BackupLocation, BackupSchedule, BackupScheduleInfo, CreateBackupRequest,
-    ErrorCode, PruneBackupsRequest, RequestId,
+    ApiError, BackupInfo, BackupLocation, BackupScheduleInfo, CreateBackupRequest, ErrorCode,
+    RequestId,
 };
 use snapdisk_format::Feature;
-use snapdisk_records::{
-    ObjectError, SwapOutcome, Versioned, find_record_damage, read_record, swap_record,
-};
+use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_record, swap_record};
 
 use crate::dispatch::TaskDistributor;
-use crate::location::Access;
-use crate::prune::prune_cluster_backups;
-use crate::schedule_record::ScheduleRecord;
+use crate::location::wait_for_outage;
+use crate::prune::prune_scheduled_backups;
+use crate::schedule_record::{SCHEDULE_KEY, ScheduleRecord};
 use crate::{Context, create_backup};
 
-const SCHEDULE_KEY: &str = "cluster/backup-schedule";
 const POLL_INTERVAL: Duration = Duration::from_secs(60);
 /// Another server continues a backup whose claim is this old. It is also the delay after a failure.
 const CLAIM_TIMEOUT_SECONDS: u64 = 180;
 /// The next attempt omits the volumes that fail, so that one of them cannot prevent all backups.
 const MAX_STRICT_ATTEMPT_COUNT: u32 = 2;
-const MIN_INTERVAL_SECONDS: u64 = 60;
 
 impl ScheduleRecord {
     /// A time far in the future counts as old, so that one wrong clock cannot suspend the schedule.
@@ -34,11 +30,6 @@ impl ScheduleRecord {
         let is_old = |time: Option<u64>, age| time.is_none_or(|time| now.abs_diff(time) >= age);
         is_old(self.last_run_at_unix_seconds, schedule.interval_seconds)
             && is_old(self.claim.map(|(_, time)| time), CLAIM_TIMEOUT_SECONDS)
-    }
-
-    fn describe_schedule(self) -> BackupScheduleInfo {
-        let Self { schedule, last_backup_at_unix_seconds, .. } = self;
-        BackupScheduleInfo { schedule, last_backup_at_unix_seconds }
     }
 }
 
@@ -67,50 +58,19 @@ impl Context {
         Ok(self.edit_schedule(|_| ()).await?.describe_schedule())
     }
 
-    /// Fails unless this server can write to the schedule's location. Replaces a damaged record.
-    pub async fn set_schedule(
-        &self,
-        RequestId(request_id): RequestId,
-        schedule: Option<BackupSchedule>,
-    ) -> Result<BackupScheduleInfo, ApiError> {
-        self.require_active_format()?;
-        if let Some(BackupSchedule { location, interval_seconds, keep }) = &schedule {
-            if *interval_seconds < MIN_INTERVAL_SECONDS || *keep == 0 {
-                let message = format!(
-                    "interval_seconds is {interval_seconds} and keep is {keep}, but they must be \
-                     at least {MIN_INTERVAL_SECONDS} and 1"
-                );
-                return Err(ApiError::new(ErrorCode::InvalidArgument, message));
-            }
-            self.locations.open_location(location, Access::Write).await?;
-        }
-        let damage = find_record_damage::<ScheduleRecord>(&self.store, SCHEDULE_KEY).await?;
-        if let Some(damage) = damage.filter(|damage| damage.get_etag().is_some()) {
-            let record = ScheduleRecord { commit_id: request_id, ..Default::default() };
-            damage.replace_record(&self.store, record).await?;
-        }
-        let set_schedule = |record: &mut ScheduleRecord| {
-            if record.request_id == request_id {
-                return;
-            }
-            let get_location = |it: &Option<BackupSchedule>| it.clone().map(|it| it.location);
-            if schedule.is_some() && get_location(&schedule) != get_location(&record.schedule) {
-                *record = ScheduleRecord::default();
-                record.set_at_unix_seconds = self.get_unix_seconds();
-            }
-            (record.schedule, record.request_id) = (schedule.clone(), request_id);
-        };
-        Ok(self.edit_schedule(set_schedule).await?.describe_schedule())
-    }
-
     /// Follows a backup of all volumes. With a schedule, only its location counts.
     pub(crate) async fn record_backup(&self, location: &BackupLocation, backup: &BackupInfo) {
-        let started_at = Some(backup.started_at_unix_seconds);
+        // A slow backup can end after a later one. A time in the future is from a wrong clock.
+        let advance_time = |time: &mut Option<u64>| {
+            let recorded = time.filter(|&time| time <= self.get_unix_seconds());
+            *time = recorded.max(Some(backup.started_at_unix_seconds));
+        };
         let record_backup = |record: &mut ScheduleRecord| {
             if record.schedule.as_ref().is_none_or(|schedule| schedule.location == *location) {
-                (record.last_run_at_unix_seconds, record.attempt_count) = (started_at, 0);
+                advance_time(&mut record.last_run_at_unix_seconds);
+                record.attempt_count = 0;
                 if backup.omitted_volume_count == 0 {
-                    record.last_backup_at_unix_seconds = started_at;
+                    advance_time(&mut record.last_backup_at_unix_seconds);
                 }
             }
         };
@@ -135,7 +95,7 @@ impl Context {
         let claim_id = self.runtime.random_u64();
         let has_claim = |record: &ScheduleRecord| record.claim.is_some_and(|it| it.0 == claim_id);
         let claim_backup = |record: &mut ScheduleRecord| {
-            if record.is_due(self.get_unix_seconds()) {
+            if record.is_due(self.get_unix_seconds()) && self.host.is_serving() {
                 record.claim = Some((claim_id, self.get_unix_seconds()));
                 record.attempt_count += 1;
             }
@@ -161,8 +121,12 @@ impl Context {
         let omit_failed = record.attempt_count > MAX_STRICT_ATTEMPT_COUNT;
         tokio::select! {
             biased;
-            result = self.back_up_and_prune(distributor, schedule, omit_failed) => result?,
+            result = self.back_up_and_prune(distributor, schedule.location, omit_failed) => result?,
             () = renew_claim => return Ok(()),
+            // The claim then expires, and a server that reaches every shard takes it.
+            outage = wait_for_outage(&self.runtime, &self.store) => {
+                return Err(ApiError::new(ErrorCode::Unavailable, outage.to_string()));
+            }
         }
         let release_claim = |record: &mut ScheduleRecord| {
             record.claim.take_if(|claim| claim.0 == claim_id);
@@ -173,7 +137,7 @@ impl Context {
     async fn back_up_and_prune(
         &self,
         distributor: &dyn TaskDistributor,
-        BackupSchedule { location, keep, .. }: BackupSchedule,
+        location: BackupLocation,
         omit_failed: bool,
     ) -> Result<(), ApiError> {
         let request_id = RequestId(self.runtime.random_u64());
@@ -188,8 +152,10 @@ impl Context {
             return Err(ApiError::new(ErrorCode::Unavailable, message));
         };
         tracing::info!(backup.id, backup.transferred_bytes, "the scheduled backup is complete");
-        let request = PruneBackupsRequest { location, keep: Some(keep), ..Default::default() };
-        prune_cluster_backups(self, request, Some(self.read_cluster_id().await?)).await.map(drop)
+        for id in prune_scheduled_backups(self, distributor, location).await?.damaged_backups {
+            tracing::warn!(id, "a backup is damaged, and does not count for the schedule's keep");
+        }
+        Ok(())
     }
 
     /// Applies the idempotent `edit`. Sends no PUT if that changes nothing.

@@ -1,15 +1,17 @@
 //! The coordinator of a verification, which reads only the backup.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use snapdisk_api::{ApiError, ErrorCode, Problem, VerifyBackupReport, VerifyBackupRequest};
+use snapdisk_format::VolumeId;
 
 use crate::Context;
 use crate::dispatch::{
     Dispatcher, ReportProgress, TaskDistributor, describe_problem, validate_names,
 };
 use crate::family::plan_levels;
-use crate::list::select_volumes;
+use crate::format::RecordId;
+use crate::list::{Selection, select_volumes};
 use crate::location::Access;
 use crate::tasks::verify::VerifyTask;
 
@@ -24,9 +26,20 @@ pub async fn verify_backup(
     let location = context.locations.open_location(&request.location, Access::Read).await?;
     let selection =
         location.run_until_outage(select_volumes(&location, request.backup, &names)).await?;
-    let levels = plan_levels(&selection.selected, |id| selection.find_parent(id));
     let mut dispatcher =
         Dispatcher::new(distributor, &request.location, Access::Read, report_progress);
+    let mut report = verify_volumes(&mut dispatcher, &selection, &BTreeMap::new()).await?;
+    report.problems.extend(selection.list_omissions(&names));
+    Ok(report)
+}
+
+/// Skips what each volume shares with its record in `bases`.
+pub(crate) async fn verify_volumes(
+    dispatcher: &mut Dispatcher<'_>,
+    selection: &Selection,
+    bases: &BTreeMap<VolumeId, RecordId>,
+) -> Result<VerifyBackupReport, ApiError> {
+    let levels = plan_levels(&selection.selected, |id| selection.find_parent(id));
     dispatcher.start_progress(levels.iter().map(Vec::len).sum());
     let mut report = VerifyBackupReport {
         backup: selection.backup.describe_backup(),
@@ -36,11 +49,19 @@ pub async fn verify_backup(
     };
     let mut intact_volumes = BTreeSet::new();
     for level in levels {
+        let is_shared = |id: &VolumeId| bases.get(id) == Some(&selection.entries[id].record);
+        let (shared, level): (Vec<_>, Vec<_>) = level.into_iter().partition(is_shared);
+        dispatcher.add_completed_volumes(shared.len());
+        intact_volumes.extend(shared);
         // The forks of a damaged volume are verified in full, so that each affected one is named.
         let create_task = |id| {
             let parent = selection.find_parent(id).filter(|it| intact_volumes.contains(it));
             let parent = parent.map(|parent| selection.entries[&parent].record);
-            VerifyTask { record: selection.entries[&id].record, parent }
+            VerifyTask {
+                record: selection.entries[&id].record,
+                parent,
+                base: bases.get(&id).copied(),
+            }
         };
         let tasks = level.iter().copied().map(create_task).collect();
         for (id, result) in level.into_iter().zip(dispatcher.run_tasks(tasks).await?) {

@@ -1,5 +1,6 @@
 //! Connects backups to the cluster: to its members, the owners of volumes and its settings.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -18,15 +19,18 @@ use snapdisk_cluster::durability::encode_durability;
 use snapdisk_cluster::{
     Cluster, IfOwnerless, Node, OwnerError, ServerRequest, VolumeRequest, VolumeRouter,
 };
+use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::Manifest;
-use snapdisk_records::Versioned;
+use snapdisk_records::{ObjectError, Versioned};
 use snapdisk_runtime::RateLimiter;
+use snapdisk_store::Store;
 use snapdisk_volume::edit_owned_volume;
 use snapdisk_volume::volume::Volume;
 
 use crate::ServerConfig;
 use crate::distribution::RequestDistributor;
 use crate::edit_router::EditRouter;
+use crate::maintenance::sweep_volumes;
 use crate::member_credentials::check_credentials_unused;
 
 /// More than a member runs at once, since a batch lasts as long as its slowest volume.
@@ -111,6 +115,17 @@ impl BackupHost for OwnerRouter {
         call.await.map(drop)
     }
 
+    async fn list_volumes_with_objects(
+        &self,
+        store: &Store,
+    ) -> Result<BTreeSet<VolumeId>, ObjectError> {
+        sweep_volumes(store, &|_| false).await
+    }
+
+    fn is_serving(&self) -> bool {
+        !self.node.is_draining()
+    }
+
     fn has_clients(&self) -> bool {
         let volumes = self.node.get_latest_engine().list_volumes();
         volumes.into_iter().any(|volume| volume.get_status().session_count > 0)
@@ -190,34 +205,51 @@ impl BackupService {
         &self,
         request: PruneBackupsRequest,
     ) -> Result<PruneBackupsReport, ApiError> {
-        snapdisk_backup::prune_backups(&self.context, request).await
+        snapdisk_backup::prune_backups(&self.context, self, request).await
     }
 
     pub(crate) async fn run_schedule(self) {
         self.context.run_schedule(&self).await;
     }
 
-    async fn apply_restored_settings(&self, restored: RestoredSettings) -> Result<(), ApiError> {
+    /// Returns the names of the settings that remain different from `restored`.
+    async fn apply_restored_settings(
+        &self,
+        restored: RestoredSettings,
+    ) -> Result<Vec<String>, ApiError> {
         let RestoredSettings { mut settings, is_whole_cluster, is_retention_unknown } = restored;
-        for name in self.cluster.settings.get_settings().await?.revoked_credentials {
-            settings.revoked_credentials.remove(&name);
+        let current = self.cluster.settings.get_settings().await?;
+        for name in &current.revoked_credentials {
+            settings.revoked_credentials.remove(name);
         }
         let revoke_credentials = settings.revoked_credentials.into_iter().collect();
         let mut request = UpdateSettingsRequest { revoke_credentials, ..Default::default() };
+        // Without a schedule, no snapshot expires by a retention that no request has stated.
+        let interval = if is_retention_unknown { 0 } else { settings.schedule.interval_seconds };
+        let retention = settings.schedule.retention_seconds.max(1);
+        let timeout = settings.attachment_timeout.as_secs().max(1);
+        let durability = encode_durability(settings.default_durability);
+        let mut skipped_settings = Vec::new();
         if is_whole_cluster {
-            // Without a schedule, no snapshot expires by a retention that no request has stated.
-            let interval =
-                if is_retention_unknown { 0 } else { settings.schedule.interval_seconds };
             request.snapshot_interval_seconds = Some(interval);
-            request.snapshot_retention_seconds = Some(settings.schedule.retention_seconds.max(1));
-            request.attachment_timeout_seconds = Some(settings.attachment_timeout.as_secs().max(1));
-            request.default_durability = Some(encode_durability(settings.default_durability));
+            request.snapshot_retention_seconds = Some(retention);
+            request.attachment_timeout_seconds = Some(timeout);
+            request.default_durability = Some(durability);
+        } else {
+            let comparisons = [
+                ("snapshot_interval", current.snapshot_interval_seconds == interval),
+                ("snapshot_retention", current.snapshot_retention_seconds == retention),
+                ("attachment_timeout", current.attachment_timeout_seconds == timeout),
+                ("default_durability", current.default_durability == durability),
+            ];
+            let differences = comparisons.into_iter().filter(|(_, is_equal)| !is_equal);
+            skipped_settings.extend(differences.map(|(name, _)| name.to_owned()));
         }
-        if request == UpdateSettingsRequest::default() {
-            return Ok(());
+        if request != UpdateSettingsRequest::default() {
+            check_credentials_unused(&self.cluster, &request.revoke_credentials).await?;
+            let request_id = RequestId(self.cluster.node.runtime.random_u64());
+            self.cluster.settings.update_settings(request_id, request).await?;
         }
-        check_credentials_unused(&self.cluster, &request.revoke_credentials).await?;
-        let request_id = RequestId(self.cluster.node.runtime.random_u64());
-        self.cluster.settings.update_settings(request_id, request).await.map(drop)
+        Ok(skipped_settings)
     }
 }

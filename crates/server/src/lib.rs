@@ -45,7 +45,7 @@ pub use memory::{MemoryPressure, MemoryStatistics, MemoryUsage};
 pub use memory_limit::{MemoryLimitError, MemoryOptions};
 pub use operations::VolumeOperations;
 pub use server::{Environment, Server};
-pub use snapdisk_backup::{BackupConfig, BackupConnector};
+pub use snapdisk_backup::{BackupConfig, BackupConnector, CATALOG_KEY as BACKUP_CATALOG_KEY};
 pub use snapdisk_cluster::{ClusterConfig, JoinError as StartError};
 pub use statistics::ServerStatistics;
 pub use tenants::TenantOperations;

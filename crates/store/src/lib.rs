@@ -35,6 +35,6 @@ pub use s3::{
 };
 pub use scheduler::Priority;
 pub use startup::{
-    Shard, StartupError, StartupFailure, has_key_write_limit, open_backend, raise_layout_version,
-    read_layout_version, read_store_id,
+    Shard, StartupError, StartupFailure, has_key_write_limit, open_backend,
+    open_backend_with_version, raise_layout_version, read_layout_version, read_store_id,
 };

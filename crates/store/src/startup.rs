@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{try_join, try_join_all};
-use snapdisk_format::DecodeError;
+use snapdisk_format::{DecodeError, FORMAT_VERSION};
 use snapdisk_runtime::Runtime;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -78,6 +78,16 @@ pub async fn open_backend(
     shards: Vec<Shard>,
     confirmation: Option<&str>,
 ) -> Result<Arc<CountingStore>, StartupError> {
+    open_backend_with_version(runtime, shards, confirmation, FORMAT_VERSION).await
+}
+
+/// Like [`open_backend`], but the records that it creates have at most format version `max_version`.
+pub async fn open_backend_with_version(
+    runtime: &Runtime,
+    shards: Vec<Shard>,
+    confirmation: Option<&str>,
+    max_version: u16,
+) -> Result<Arc<CountingStore>, StartupError> {
     if shards.is_empty() {
         return Err(StartupError::NoShards);
     }
@@ -86,7 +96,7 @@ pub async fn open_backend(
         .map(|(client, shard)| client.run_step(probe::test_store(client, &shard.backend)));
     let (_, states) = try_join(try_join_all(probes), layout::read_states(&clients)).await?;
     // The layout is created with conditional writes, so only after they have passed the test.
-    let (initial_names, map) = layout::establish_layout(&clients, states).await?;
+    let (initial_names, map) = layout::establish_layout(&clients, states, max_version).await?;
     if clients.len() > 1 {
         lineage::advance_lineage(&clients, initial_names, confirmation).await?;
     }

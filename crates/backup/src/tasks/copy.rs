@@ -17,13 +17,14 @@ use snapdisk_format::envelope::Record;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::page::get_segment;
 use snapdisk_format::root::Root;
-use snapdisk_format::{FORMAT_VERSION, Location, SnapshotId, VolumeId};
+use snapdisk_format::{Location, SnapshotId, VolumeId};
 use snapdisk_records::{ObjectError, read_manifest};
 use snapdisk_runtime::{Instant, Task};
 
 use super::Worker;
 use crate::format::{
-    IndexEntry, Pack, PackTable, RecordId, RunNumber, VolumeRecord, compute_digest,
+    IndexEntry, LOCATION_FORMAT_VERSION, Pack, PackTable, RecordId, RunNumber, VolumeRecord,
+    compute_digest,
 };
 use crate::map_window::{WindowReader, list_distinct_roots, split_batches, sum_lengths};
 use crate::packs::{PackReader, PackSet, ReadOrder, list_referenced_segments};
@@ -283,7 +284,7 @@ impl<'a> Copier<'a> {
             table_length: 0,
         };
         let (key, table) = (pack.get_key(), Arc::new(PackTable::new(&items)));
-        let table_bytes = table.encode_with_version(&key, FORMAT_VERSION);
+        let table_bytes = table.encode_with_version(&key, LOCATION_FORMAT_VERSION);
         pack.table_length = table_bytes.len() as u32;
         let length = pack.table_offset + pack.table_length;
         worker.context.pace_transfer(length.into()).await;

@@ -8,7 +8,6 @@ use snapdisk_api::ApiError;
 use snapdisk_blockmap::map::{MapItem, read_stored_items};
 use snapdisk_blockmap::object_cache::ObjectCache;
 use snapdisk_format::manifest::Manifest;
-use snapdisk_format::root::Root;
 use snapdisk_records::ObjectError;
 
 use super::Worker;
@@ -24,6 +23,9 @@ pub(crate) struct VerifyTask {
     pub record: RecordId,
     /// The record of the volume's parent, if that has passed its verification.
     pub parent: Option<RecordId>,
+    /// An earlier record of the volume. The objects that both share need no verification.
+    #[serde(default)]
+    pub base: Option<RecordId>,
 }
 
 impl Worker {
@@ -41,17 +43,37 @@ impl Worker {
 impl VerifyTask {
     /// Returns the verified bytes.
     pub(super) async fn execute(self, worker: &Worker) -> Result<u64, ApiError> {
+        match self.verify_record(worker, self.base).await {
+            // The damage may be that of the base alone.
+            Err(error) if error.is_damage() && self.base.is_some() => {
+                Ok(self.verify_record(worker, None).await?)
+            }
+            result => Ok(result?),
+        }
+    }
+
+    /// Skips what the record shares with `base` or else with its parent.
+    async fn verify_record(
+        &self,
+        worker: &Worker,
+        base: Option<RecordId>,
+    ) -> Result<u64, ObjectError> {
         let context = &worker.context;
         let (manifest, mut packs) = worker.read_complete_record(self.record).await?;
         let _permit = context.admit_volume(&manifest).await;
-        let mut previous = Root::default();
-        if let Some((root, parent_packs)) = self.find_shared_root(worker, &manifest, &packs).await?
-        {
-            previous = root;
-            packs.extend(parent_packs);
+        let mut shared = VolumeRecord::default();
+        for other in [base, self.parent].into_iter().flatten() {
+            if shared.roots.is_empty() {
+                shared = find_shared_roots(worker, other, &manifest, &packs).await?;
+            }
         }
+        packs.extend(shared.packs);
+        let mut previous = shared.roots.last().cloned().unwrap_or_default();
+        let shared_pages = BTreeSet::from_iter(shared.roots.iter().map(|root| root.page));
+        let mut roots = list_distinct_roots(&manifest);
+        roots.retain(|root| !shared_pages.contains(&root.page));
         let (object_cache, mut verified_bytes) = (create_view(worker, &packs), 0);
-        for root in list_distinct_roots(&manifest) {
+        for root in roots {
             let max_count = context.config.max_listed_block_count;
             let mut reader = WindowReader::new(&object_cache, [&previous, &root], max_count);
             while let Some(window) = reader.read_window().await? {
@@ -70,30 +92,34 @@ impl VerifyTask {
         }
         Ok(verified_bytes)
     }
+}
 
-    /// Returns the root that the fork was created from, and its parent's packs, if the fork reads
-    /// every block that it inherits from packs that the parent's verification has covered.
-    async fn find_shared_root(
-        &self,
-        worker: &Worker,
-        manifest: &Manifest,
-        packs: &[Pack],
-    ) -> Result<Option<(Root, Vec<Pack>)>, ObjectError> {
-        let Some(parent) = self.parent else { return Ok(None) };
-        let parent: VolumeRecord = worker.location.read_object(&parent.get_key()).await?;
-        let Some(source) = find_fork_source(&parent, manifest) else { return Ok(None) };
-        let (object_cache, roots) = (create_view(worker, packs), list_distinct_roots(manifest));
-        let parent_cache = create_view(worker, &parent.packs);
-        let source_segments =
-            list_referenced_segments(&parent_cache, std::slice::from_ref(&source.root)).await?;
-        let mut segments = list_referenced_segments(&object_cache, &roots).await?;
-        segments.retain(|segment| source_segments.contains(segment));
-        let select_packs = |packs: &[Pack]| {
-            BTreeSet::from_iter(packs.iter().copied().filter(|it| it.may_contain_any(&segments)))
-        };
-        let has_same_packs = select_packs(packs) == select_packs(&parent.packs);
-        Ok(has_same_packs.then(|| (source.root.clone(), parent.packs.clone())))
+/// Returns the packs of record `other`, which is of the same volume or of its parent, and those of its
+/// roots that `manifest` builds on. Returns none if `packs` serve a shared block from another pack.
+async fn find_shared_roots(
+    worker: &Worker,
+    other: RecordId,
+    manifest: &Manifest,
+    packs: &[Pack],
+) -> Result<VolumeRecord, ObjectError> {
+    let mut record: VolumeRecord = worker.location.read_object(&other.get_key()).await?;
+    if other.get_volume() != manifest.id {
+        record.roots =
+            Vec::from_iter(find_fork_source(&record, manifest).map(|it| it.root.clone()));
     }
+    if record.roots.is_empty() {
+        return Ok(VolumeRecord::default());
+    }
+    let (object_cache, roots) = (create_view(worker, packs), list_distinct_roots(manifest));
+    let other_cache = create_view(worker, &record.packs);
+    let other_segments = list_referenced_segments(&other_cache, &record.roots).await?;
+    let mut segments = list_referenced_segments(&object_cache, &roots).await?;
+    segments.retain(|segment| other_segments.contains(segment));
+    let select_packs = |packs: &[Pack]| {
+        BTreeSet::from_iter(packs.iter().copied().filter(|it| it.may_contain_any(&segments)))
+    };
+    let has_same_packs = !segments.is_empty() && select_packs(packs) == select_packs(&record.packs);
+    Ok(if has_same_packs { record } else { VolumeRecord::default() })
 }
 
 fn create_view(worker: &Worker, packs: &[Pack]) -> ObjectCache {

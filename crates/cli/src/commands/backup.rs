@@ -17,7 +17,8 @@ pub enum Command {
     /// Copy volumes, their snapshots and their settings to another bucket, while they are in use
     ///
     /// It transfers only what the location lacks, and continues an interrupted backup of the same
-    /// volumes. The servers use their SNAPDISK_BACKUP_AWS_* variables, or else the store's credentials.
+    /// volumes. The servers use their SNAPDISK_BACKUP_AWS_* variables. A location in the store's own
+    /// service can also use the store's credentials.
     #[command(after_help = "Examples:
   snapdisk backup create --location s3://backups/disks
   snapdisk backup create --location s3://backups --endpoint https://s3.example.com work")]
@@ -197,7 +198,9 @@ async fn restore_backup(request: &RestoreBackupRequest, options: &ClientOptions)
         ]);
         let note = "\nNames without a token are refused until you have stopped the original \
                     cluster's clients, and run `snapdisk volume reset-export --after-restore`.";
-        fields + if report.needs_export_reset { note } else { "" }
+        fields
+            + if report.needs_export_reset { note } else { "" }
+            + &format_skipped_settings(&report.skipped_settings)
     });
     report_problems("these volumes could not be restored", &report.problems).and(printed)
 }
@@ -214,18 +217,38 @@ async fn prune_backups(request: &PruneBackupsRequest, options: &ClientOptions) -
         format_fields([
             (removed, format_ids(&report.removed_backups)),
             ("Kept for an incomplete backup", format_ids(&report.deferred_backups)),
+            ("Damaged, so not counted", format_ids(&report.damaged_backups)),
             (deleted, format_objects(report.deleted_object_count, report.deleted_bytes)),
         ])
     })
 }
 
+fn format_skipped_settings(names: &[String]) -> String {
+    if names.is_empty() {
+        return String::new();
+    }
+    format!(
+        "\nThese settings of the original cluster were not applied: {}. Only a restore of all \
+         volumes into a cluster without volumes applies them; see `snapdisk settings`.",
+        names.join(", ")
+    )
+}
+
+fn format_start(backup: &BackupInfo) -> String {
+    match backup.started_at_unix_seconds {
+        0 => "an unknown time".to_owned(),
+        time => format_time(time),
+    }
+}
+
 fn format_identity(backup: &BackupInfo) -> String {
-    format!("{}, as of {}", backup.id, format_time(backup.started_at_unix_seconds))
+    format!("{}, as of {}", backup.id, format_start(backup))
 }
 
 fn format_backups(list: &BackupList) -> String {
     let complete = list.backups.iter().map(|backup| {
         let scope = match (backup.omitted_volume_count, backup.has_all_volumes) {
+            (0, _) if backup.is_recovered => "recovered".to_owned(),
             (0, true) => "all".to_owned(),
             (0, false) => "named".to_owned(),
             (count, _) => format!("{count} omitted"),
@@ -233,7 +256,7 @@ fn format_backups(list: &BackupList) -> String {
         [
             backup.id.to_string(),
             backup.cluster.clone(),
-            format_time(backup.started_at_unix_seconds),
+            format_start(backup),
             format!("{} ({scope})", backup.volume_count),
             backup.snapshot_count.to_string(),
             format_size(backup.transferred_bytes),

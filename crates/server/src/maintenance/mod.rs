@@ -25,6 +25,7 @@ pub use jobs::JobRunner;
 pub(crate) use jobs::RunJob;
 use scanner::IndexScanner;
 use schedule::SnapshotScheduler;
+pub(crate) use sweep::sweep_volumes;
 use visit_queue::{VisitCause, VisitQueue};
 use visitor::VolumeVisitor;
 

@@ -43,7 +43,7 @@ pub(super) fn find_logs(objects: &[ListedObject]) -> BTreeSet<LogId> {
 
 /// Applies [`find_volumes`] to the whole store. A volume that has only a manifest is included if
 /// `should_read_manifest` selects it and it is not deleted.
-pub(super) async fn sweep_volumes(
+pub(crate) async fn sweep_volumes(
     store: &Store,
     should_read_manifest: &(dyn Fn(VolumeId) -> bool + Sync),
 ) -> Result<BTreeSet<VolumeId>, ObjectError> {

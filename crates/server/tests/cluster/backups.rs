@@ -1,6 +1,12 @@
 //! Backups in another bucket.
 
 mod fixture;
+mod lost_catalog;
+mod omissions;
+mod previous_release;
+mod restores;
+mod retention;
+mod schedule;
 
 use std::time::Duration;
 
@@ -394,6 +400,44 @@ fn draft_of_a_killed_restore_is_collected_and_a_repetition_completes_it() {
 }
 
 #[test]
+fn repetition_of_a_killed_restore_deletes_its_temporary_volumes() {
+    run_configured_cluster(1, shrink_sizes, async |cluster| {
+        let content = create_full_volume(cluster, "template").await;
+        for name in ["first", "second"] {
+            cluster.add_fork("template", None, name).await;
+        }
+        cluster.remove_volume("template").await;
+        cluster.back_up_all().await;
+        for name in ["first", "second"] {
+            cluster.remove_volume(name).await;
+        }
+        let request = RestoreBackupRequest { location: get_location(), ..Default::default() };
+        let server = cluster.nodes[0].server.clone();
+        // The request stalls once it has restored the temporary volume and both forks.
+        let process = cluster.nodes[0].process.clone();
+        let pause_at_end = move |progress: snapdisk_api::Progress| {
+            if progress.completed_volume_count == 3 {
+                process.pause();
+            }
+        };
+        let call = async move { server.backups.restore_backup(request, &pause_at_end).await };
+        let _task = cluster.nodes[0].process.get_runtime().spawn(call);
+        cluster.sleep(30.0).await;
+        cluster.kill_node(0);
+        cluster.nodes[0] = cluster.start_node(0).await;
+        let count_volumes = async || {
+            let call = async |it: Server| it.lister.list_volumes(Default::default()).await.unwrap();
+            cluster.nodes[0].call(call).await.items.len()
+        };
+        assert_eq!(count_volumes().await, 3);
+        let report = cluster.request_restore(Default::default()).await.unwrap();
+        assert_eq!((report.existing_volume_count, count_volumes().await), (2, 2));
+        cluster.collect_and_check().await;
+        assert!(cluster.has_content("second", &content).await);
+    });
+}
+
+#[test]
 fn restore_recreates_tenants_with_their_quotas_and_labels() {
     run_seed(
         0,
@@ -435,4 +479,19 @@ fn restore_recreates_tenants_with_their_quotas_and_labels() {
             assert_eq!(result.unwrap_err().code, ErrorCode::LimitExceeded);
         },
     );
+}
+
+#[test]
+fn jobs_complete_while_a_peer_cannot_reach_a_shard() {
+    run_cluster(3, async |cluster| {
+        for index in 0..6 {
+            cluster.create_volume(&format!("volume-{index}")).await;
+        }
+        let faults = cluster.nodes[2].faults.get_config();
+        let faults =
+            FaultConfig { key_substring: "volumes/".into(), hang_probability: 1.0, ..faults };
+        cluster.nodes[2].faults.set_config(faults);
+        assert_eq!(cluster.back_up_all().await.volume_count, 6);
+        cluster.collect_and_check().await;
+    });
 }

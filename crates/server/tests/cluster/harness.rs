@@ -38,7 +38,7 @@ pub struct Node {
     pub process: Process,
     pub server: Server,
     pub requests: Arc<CountingStore>,
-    faults: Arc<FaultyStore>,
+    pub faults: Arc<FaultyStore>,
 }
 
 pub struct Cluster {

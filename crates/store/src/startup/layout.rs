@@ -70,9 +70,10 @@ pub(super) async fn read_states(clients: &[ShardClient]) -> Result<Vec<ShardStat
 pub(super) async fn establish_layout(
     clients: &[ShardClient],
     states: Vec<ShardState>,
+    max_version: u16,
 ) -> Result<(Vec<String>, ShardMap), StartupError> {
     let shards = || clients.iter().zip(&states);
-    let version = find_record_version(clients, &states).await?;
+    let version = find_record_version(clients, &states).await?.min(max_version);
     let are_names_colocated = clients.len() > 1
         && states[0].identity.value.is_none()
         && version >= Feature::ColocatedNames.get_format_version()

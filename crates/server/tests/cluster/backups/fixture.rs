@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use snapdisk_api::{
     ApiError, BackupInfo, BackupLocation, BackupReport, CheckRequest, CreateBackupRequest,
     CreateSnapshotRequest, DeleteVolumeRequest, GcRequest, PruneBackupsReport, PruneBackupsRequest,
@@ -17,7 +17,9 @@ use snapdisk_emulator::{FaultConfig, FaultyStore, MemoryStore};
 use snapdisk_format::export::compute_snapshot_token;
 use snapdisk_runtime::Runtime;
 use snapdisk_server::{BackupConnector, Server};
-use snapdisk_store::{Shard, Store, StoreConfig, open_backend};
+use snapdisk_store::{
+    CountingStore, Operation, PutCondition, Shard, Store, StoreBackend, StoreConfig, open_backend,
+};
 
 use crate::harness::{BLOCK_BYTES, Cluster, get_write_back_name};
 
@@ -28,17 +30,45 @@ pub const BLOCK_COUNT: u64 = 1024;
 pub struct BackupBucket {
     pub objects: Arc<MemoryStore>,
     pub faults: Arc<FaultyStore>,
+    pub requests: Arc<CountingStore>,
 }
 
 impl BackupBucket {
     pub fn new(runtime: &Runtime) -> Arc<Self> {
         let (objects, config) = (Arc::new(MemoryStore::new()), FaultConfig::with_latency(LATENCY));
         let faults = Arc::new(FaultyStore::new(runtime.clone(), objects.clone(), config));
-        Arc::new(Self { objects, faults })
+        let requests = Arc::new(CountingStore::new(faults.clone()));
+        Arc::new(Self { objects, faults, requests })
     }
 
     pub fn set_latency(&self, latency: Duration) {
         self.faults.set_config(FaultConfig::with_latency(latency));
+    }
+
+    pub fn fail_puts(&self, key_substring: &str) {
+        self.faults.set_config(FaultConfig {
+            operations: vec![Operation::Put],
+            key_substring: key_substring.into(),
+            error_probability: 1.0,
+            ..FaultConfig::with_latency(LATENCY)
+        });
+    }
+
+    /// `kind` is `indexes`, `records` or `packs`.
+    pub fn list_keys(&self, kind: &str, run: u64) -> Vec<String> {
+        let objects = self.objects.list_objects(&format!("backups/{kind}/{run:016x}/"));
+        objects.into_iter().map(|object| object.key).collect()
+    }
+
+    pub async fn edit_object(&self, key: &str, edit: impl FnOnce(&mut Vec<u8>)) {
+        let mut bytes = self.objects.get(key, None).await.unwrap().bytes.to_vec();
+        edit(&mut bytes);
+        self.objects.put(key, bytes.into(), PutCondition::Always).await.unwrap();
+    }
+
+    /// Flips a bit in the first object of that kind and run. Its size stays the same.
+    pub async fn corrupt_object(&self, kind: &str, run: u64) {
+        self.edit_object(&self.list_keys(kind, run)[0], |bytes| bytes[100] ^= 1).await;
     }
 
     pub fn list_pack_keys(&self) -> Vec<String> {
@@ -48,7 +78,7 @@ impl BackupBucket {
 
 impl BackupConnector for BackupBucket {
     fn connect_location(&self, location: &BackupLocation) -> Result<Shard, ApiError> {
-        Ok(Shard { name: location.url.clone(), backend: self.faults.clone() })
+        Ok(Shard { name: location.url.clone(), backend: self.requests.clone() })
     }
 }
 
@@ -193,13 +223,56 @@ impl Cluster {
         assert_eq!((report.restored_volume_count, report.problems), (1, vec![]));
     }
 
-    pub async fn prune_backups(&self, backups: &[u64], keep: Option<u32>) -> PruneBackupsReport {
+    pub async fn request_prune(
+        &self,
+        backups: &[u64],
+        keep: Option<u32>,
+    ) -> Result<PruneBackupsReport, ApiError> {
         let (location, backups) = (get_location(), backups.to_vec());
         let request = PruneBackupsRequest { location, backups, keep, dry_run: false };
-        self.nodes[0]
-            .call(async |it: Server| it.backups.prune_backups(request).await)
-            .await
-            .unwrap()
+        self.nodes[0].call(async |it: Server| it.backups.prune_backups(request).await).await
+    }
+
+    pub async fn prune_backups(&self, backups: &[u64], keep: Option<u32>) -> PruneBackupsReport {
+        self.request_prune(backups, keep).await.unwrap()
+    }
+
+    pub async fn list_backups(&self) -> Vec<BackupInfo> {
+        let list = async |server: Server| server.backups.list_backups(&get_location()).await;
+        self.nodes[0].call(list).await.unwrap().backups
+    }
+
+    pub async fn list_backup_ids(&self) -> Vec<u64> {
+        self.list_backups().await.iter().map(|backup| backup.id).collect()
+    }
+
+    /// Returns the backup that a restore of volume `name` takes by default.
+    pub async fn restore_newest(&self, name: &str, new_name: &str) -> u64 {
+        let (volumes, new_name) = (to_names(&[name]), Some(new_name.into()));
+        let request = RestoreBackupRequest { volumes, new_name, ..Default::default() };
+        let report = self.request_restore(request).await.unwrap();
+        assert_eq!(report.problems, []);
+        report.backup.id
+    }
+
+    /// Runs `during` while the backup of `request`, which gets `id`, has copied its volumes and waits
+    /// for the PUT of its index.
+    pub async fn overlap_backup<T>(
+        &self,
+        id: u64,
+        request: CreateBackupRequest,
+        during: impl Future<Output = T>,
+    ) -> (BackupReport, T) {
+        let bucket = &self.backup_bucket;
+        bucket.fail_puts(&format!("backups/indexes/{id:016x}/"));
+        let interpose = async {
+            self.wait_until(async || !bucket.list_keys("records", id).is_empty()).await;
+            self.sleep(2.0).await;
+            let result = during.await;
+            bucket.set_latency(LATENCY);
+            result
+        };
+        join(self.request_backup(request), interpose).await
     }
 
     /// Destroys the servers and their bucket, and starts two servers on three new buckets.

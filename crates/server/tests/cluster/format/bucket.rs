@@ -5,6 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use snapdisk_emulator::MemoryStore;
 use snapdisk_format::envelope::Record;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{LogId, keys};
@@ -16,8 +17,8 @@ pub struct Bucket {
     pub objects: BTreeMap<String, Bytes>,
 }
 
-fn get_fixture_directory(version: u16) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{version}"))
+fn get_fixture_directory(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name)
 }
 
 /// Records or verifies the store's layout, as `snapdisk server` does before it starts a server.
@@ -28,7 +29,11 @@ pub async fn open_layout(cluster: &Cluster) -> Result<(), StartupError> {
 
 impl Bucket {
     pub fn load_fixture(version: u16) -> Self {
-        let root = get_fixture_directory(version);
+        Self::load_directory(&format!("format-{version}"))
+    }
+
+    pub fn load_directory(name: &str) -> Self {
+        let root = get_fixture_directory(name);
         let mut objects = BTreeMap::new();
         let mut pending_paths = vec![root.clone()];
         while let Some(path) = pending_paths.pop() {
@@ -45,7 +50,7 @@ impl Bucket {
     }
 
     pub fn save_fixture(&self, version: u16) {
-        let root = get_fixture_directory(version);
+        let root = get_fixture_directory(&format!("format-{version}"));
         assert!(!root.exists(), "the fixture {} must not be replaced", root.display());
         for (key, bytes) in &self.objects {
             let path = root.join(key);
@@ -64,8 +69,12 @@ impl Bucket {
     }
 
     pub async fn upload(&self, cluster: &Cluster) {
+        self.upload_to(&cluster.objects).await;
+    }
+
+    pub async fn upload_to(&self, store: &MemoryStore) {
         for (key, bytes) in &self.objects {
-            cluster.objects.put(key, bytes.clone(), PutCondition::IfAbsent).await.unwrap();
+            store.put(key, bytes.clone(), PutCondition::IfAbsent).await.unwrap();
         }
     }
 

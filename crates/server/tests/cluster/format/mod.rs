@@ -3,7 +3,7 @@
 //! A fixture is never changed or written again: it stands for the buckets that its release wrote.
 
 mod activation;
-mod bucket;
+pub mod bucket;
 mod content;
 mod conversion;
 mod newer_version;

@@ -1,0 +1,141 @@
+//! Which backup is the newest, which one is the next base, and which ones a prune removes.
+
+use super::*;
+
+fn create_full_request() -> CreateBackupRequest {
+    CreateBackupRequest { full: true, ..Default::default() }
+}
+
+/// Creates volume `a` and backups 1 to `count`, each with a pack of its own.
+async fn create_backups(cluster: &Cluster, count: u64) -> Content {
+    let mut content = Content::new();
+    cluster.create_volume("a").await;
+    for block in 0..count {
+        cluster.write_generation("a", &mut content, block..block + 1, 1).await;
+        cluster.back_up_all().await;
+    }
+    content
+}
+
+#[test]
+fn backup_that_started_last_is_the_newest_and_both_of_an_overlapping_pair_remain() {
+    for names in [&[][..], &["a"]] {
+        run_cluster(2, async |cluster| {
+            let mut content = create_backups(cluster, 1).await;
+            let back_up_new_content = async {
+                cluster.write_generation("a", &mut content, 0..1, 2).await;
+                // The order must not depend on the clock.
+                cluster.nodes[0].process.set_wall_clock_error(-30);
+                let request =
+                    CreateBackupRequest { volumes: to_names(names), ..Default::default() };
+                cluster.request_backup(request).await
+            };
+            cluster.overlap_backup(2, create_full_request(), back_up_new_content).await;
+            assert_eq!(cluster.list_backup_ids().await, [1, 3, 2]);
+            assert_eq!(cluster.prune_backups(&[], Some(1)).await.removed_backups, [1]);
+            assert_eq!(cluster.restore_newest("a", "b").await, 3);
+            assert!(cluster.has_content("b", &content).await);
+        });
+    }
+}
+
+#[test]
+fn full_backup_repairs_damage_whichever_incremental_backup_overlaps_it() {
+    for is_full_outer in [true, false] {
+        run_cluster(2, async |cluster| {
+            let mut content = create_backups(cluster, 1).await;
+            cluster.backup_bucket.corrupt_object("packs", 1).await;
+            cluster.write_generation("a", &mut content, 1..2, 1).await;
+            let [outer, inner] = [is_full_outer, !is_full_outer]
+                .map(|full| CreateBackupRequest { full, ..Default::default() });
+            cluster.overlap_backup(2, outer, cluster.request_backup(inner)).await;
+            cluster.prune_backups(&[], Some(1)).await;
+            let backup = cluster.back_up_all().await;
+            cluster.prune_backups(&[], Some(1)).await;
+            assert_eq!(cluster.list_backup_ids().await, [backup.id]);
+            cluster.restore_as(backup.id, "a", "b").await;
+            assert!(cluster.has_content("b", &content).await);
+        });
+    }
+}
+
+#[test]
+fn backup_does_not_inherit_a_lost_or_truncated_object() {
+    for (kind, is_lost) in [("packs", true), ("packs", false), ("records", true)] {
+        run_cluster(2, async |cluster| {
+            let (content, bucket) = (create_backups(cluster, 1).await, &cluster.backup_bucket);
+            let key = bucket.list_keys(kind, 1).remove(0);
+            match is_lost {
+                true => bucket.objects.delete(&[key]).await.unwrap(),
+                false => bucket.edit_object(&key, |bytes| bytes.truncate(100)).await,
+            }
+            cluster.restore_as(cluster.back_up_all().await.id, "a", "b").await;
+            assert!(cluster.has_content("b", &content).await);
+        });
+    }
+}
+
+#[test]
+fn prune_that_fails_on_a_remaining_backup_removes_none() {
+    for kind in ["indexes", "records"] {
+        run_cluster(1, async |cluster| {
+            create_backups(cluster, 3).await;
+            let bucket = &cluster.backup_bucket;
+            bucket.objects.delete(&bucket.list_keys(kind, 3)).await.unwrap();
+            let error = cluster.request_prune(&[], Some(1)).await.unwrap_err();
+            assert_eq!(error.code, ErrorCode::DataLoss);
+            assert_eq!(cluster.list_backup_ids().await, [1, 2, 3]);
+            assert_eq!(cluster.prune_backups(&[3], Some(1)).await.removed_backups, [1, 3]);
+            assert_eq!(cluster.verify_backup(2).await.problems, []);
+        });
+    }
+}
+
+#[test]
+fn backup_with_a_lost_pack_does_not_count_for_keep() {
+    run_cluster(1, async |cluster| {
+        create_backups(cluster, 3).await;
+        let bucket = &cluster.backup_bucket;
+        bucket.objects.delete(&bucket.list_keys("packs", 3)).await.unwrap();
+        let report = cluster.prune_backups(&[], Some(1)).await;
+        assert_eq!((report.removed_backups, report.damaged_backups), (vec![1], vec![3]));
+        assert_eq!(cluster.verify_backup(2).await.problems, []);
+    });
+}
+
+#[test]
+fn prune_keeps_the_last_backup_without_a_corrupt_pack_until_a_full_one_follows() {
+    run_cluster(2, async |cluster| {
+        create_backups(cluster, 4).await;
+        cluster.backup_bucket.corrupt_object("packs", 2).await;
+        for keep in 1..=3 {
+            let error = cluster.request_prune(&[], Some(keep)).await.unwrap_err();
+            assert!(error.message.contains("volume a of backup 4"), "{error}");
+        }
+        assert_eq!(cluster.list_backup_ids().await, [1, 2, 3, 4]);
+        cluster.request_backup(create_full_request()).await;
+        assert_eq!(cluster.prune_backups(&[], Some(3)).await.removed_backups, [1, 2]);
+    });
+}
+
+#[test]
+fn prune_reads_no_pack_that_the_removed_backups_share() {
+    run_configured_cluster(2, shrink_sizes, async |cluster| {
+        let mut content = create_full_volume(cluster, "a").await;
+        cluster.add_snapshot("a", "first").await;
+        cluster.back_up_all().await;
+        cluster.write_generation("a", &mut content, 0..10, 2).await;
+        cluster.add_snapshot("a", "second").await;
+        cluster.write_generation("a", &mut content, 500..510, 2).await;
+        cluster.back_up_all().await;
+        let get_read_bytes =
+            || cluster.backup_bucket.requests.get_counts(snapdisk_store::Operation::Get).byte_count;
+        let earlier_bytes = get_read_bytes();
+        assert_eq!(cluster.prune_backups(&[], Some(1)).await.removed_backups, [1]);
+        let read_bytes = get_read_bytes() - earlier_bytes;
+        assert!(
+            (20 * u64::from(BLOCK_BYTES)..FULL_BYTES / 8).contains(&read_bytes),
+            "{read_bytes}"
+        );
+    });
+}

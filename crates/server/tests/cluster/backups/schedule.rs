@@ -1,0 +1,96 @@
+//! Changes of the schedule of backups, which race with its prunes and with their own duplicates.
+
+use snapdisk_api::{ApiError, BackupSchedule, RequestId};
+
+use super::*;
+
+/// Returns the `keep` of the resulting schedule. `None` removes the schedule.
+async fn set_keep(cluster: &Cluster, id: u64, keep: Option<u32>) -> Result<Option<u32>, ApiError> {
+    let create_schedule =
+        |keep| BackupSchedule { location: get_location(), interval_seconds: 21_600, keep };
+    let schedule = keep.map(create_schedule);
+    let set =
+        async move |it: Server| it.backups.context.set_schedule(RequestId(id), schedule).await;
+    Ok(cluster.nodes[0].call(set).await?.schedule.map(|schedule| schedule.keep))
+}
+
+/// Creates backups 1 and 2 by name, so that the scheduled backup 3 is due at once.
+async fn start_schedule_that_keeps_one(cluster: &Cluster) {
+    cluster.create_volume("a").await;
+    for _ in 0..2 {
+        let request = CreateBackupRequest { volumes: to_names(&["a"]), ..Default::default() };
+        cluster.request_backup(request).await;
+    }
+    set_keep(cluster, 1, Some(1)).await.unwrap();
+}
+
+#[test]
+fn running_backup_prunes_with_the_current_schedule() {
+    for (keep, expected_ids) in [(Some(1), &[2, 3][..]), (Some(2), &[1, 2, 3]), (None, &[1, 2, 3])]
+    {
+        run_cluster(2, async |cluster| {
+            start_schedule_that_keeps_one(cluster).await;
+            let bucket = &cluster.backup_bucket;
+            bucket.fail_puts("backups/indexes/");
+            let list = async |it: Server| it.backups.list_backups(&get_location()).await.unwrap();
+            while cluster.nodes[0].call(list).await.incomplete_backups.is_empty() {}
+            set_keep(cluster, 2, keep).await.unwrap();
+            bucket.set_latency(LATENCY);
+            cluster.sleep(30.0).await;
+            assert_eq!(cluster.list_backup_ids().await, expected_ids);
+        });
+    }
+}
+
+#[test]
+fn change_of_the_schedule_stops_a_prune_that_has_read_the_previous_one() {
+    run_cluster(2, async |cluster| {
+        start_schedule_that_keeps_one(cluster).await;
+        let bucket = &cluster.backup_bucket;
+        while cluster.list_backup_ids().await.len() < 3 {}
+        // The prune retries the PUT that removes backup 1, with an increasing delay.
+        bucket.fail_puts("backups/catalog");
+        cluster.sleep(10.0).await;
+        cluster.nodes[1].process.pause();
+        cluster.nodes[0].process.pause();
+        bucket.set_latency(LATENCY);
+        cluster.nodes.push(cluster.start_node(2).await);
+        cluster.nodes.swap(0, 2);
+        set_keep(cluster, 2, None).await.unwrap();
+        assert_eq!(cluster.list_backup_ids().await, [1, 2, 3]);
+        cluster.nodes[1..].iter().for_each(|node| node.process.resume());
+        cluster.sleep(30.0).await;
+        assert_eq!(cluster.list_backup_ids().await, [1, 2, 3]);
+    });
+}
+
+#[test]
+fn late_duplicate_of_an_applied_or_a_refused_request_changes_nothing() {
+    run_cluster(1, async |cluster| {
+        let faults = FaultConfig { is_unavailable: true, ..Default::default() };
+        cluster.backup_bucket.faults.set_config(faults);
+        assert!(set_keep(cluster, 1, Some(1)).await.is_err());
+        cluster.backup_bucket.set_latency(LATENCY);
+        let requests = [(2, Some(2)), (3, None), (4, Some(28))];
+        for (id, keep) in requests {
+            assert_eq!(set_keep(cluster, id, keep).await, Ok(keep));
+        }
+        let error = set_keep(cluster, 1, Some(1)).await.unwrap_err();
+        assert!(error.message.contains("was refused"), "{error}");
+        for (id, keep) in requests {
+            assert_eq!(set_keep(cluster, id, keep).await, Ok(Some(28)));
+        }
+    });
+}
+
+#[test]
+fn slow_backup_does_not_set_back_the_time_of_the_last_one() {
+    run_cluster(1, async |cluster| {
+        cluster.create_volume("a").await;
+        let request = CreateBackupRequest { full: true, ..Default::default() };
+        let (_, later) = cluster.overlap_backup(1, request, cluster.back_up_all()).await;
+        let get = async |server: Server| server.backups.context.get_schedule().await.unwrap();
+        let time = cluster.nodes[0].call(get).await.last_backup_at_unix_seconds;
+        assert_eq!(time, Some(later.started_at_unix_seconds));
+    });
+}
