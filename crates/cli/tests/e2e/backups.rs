@@ -1,5 +1,7 @@
 //! `snapdisk backup`, with a second store for the backups.
 
+mod credentials;
+
 use serde_json::json;
 
 use crate::harness::{Cluster, run_qemu_io};
@@ -64,5 +66,55 @@ async fn commands_back_up_list_verify_restore_and_prune() {
         (format!("prune {location} 9"), "has no backup 9"),
     ] {
         cluster.run_cli(&format!("backup {arguments}")).await.expect_failure(expected_text);
+    }
+}
+
+#[tokio::test]
+async fn server_refuses_a_location_as_its_store_and_one_of_the_previous_release_prevents_no_restore()
+ {
+    let mut store = Cluster::start(0).await;
+    let location = format!("--location {} --endpoint {}", Cluster::STORE, store.store_url);
+    let cluster = Cluster::start(1).await;
+    cluster.create_volume("work", VOLUME_BYTES).await;
+    cluster.run_cli(&format!("backup create {location}")).await.expect_success();
+    let ports = crate::harness::PortRange::reserve();
+    let command_line = format!(
+        "server --store {} --store-endpoint {} --nbd-listen {} --api-listen {} --cache-dir cache \
+         --disk-cache 0",
+        Cluster::STORE,
+        store.store_url,
+        ports.get_address(0),
+        ports.get_address(1)
+    );
+    store.run_cli(&command_line).await.expect_failure("--store is a backup location");
+    store.add_server_of_release(Some("snapdisk-format-4")).await;
+    let report = cluster.run_cli_json(&format!("backup restore {location} work --as copy")).await;
+    assert_eq!(report["restored_volume_count"], json!(1));
+}
+
+#[tokio::test]
+async fn clusters_of_this_and_the_previous_release_share_a_location() {
+    let (_store, location) = start_backup_store().await;
+    let mut clusters = [Cluster::start(1).await, Cluster::start(0).await];
+    clusters[1].add_server_of_release(Some("snapdisk-format-4")).await;
+    let mut ids = [json!(null), json!(null)];
+    for pattern in [1, 2] {
+        for (cluster, id) in clusters.iter().zip(&mut ids) {
+            if pattern == 1 {
+                cluster.create_volume("work", VOLUME_BYTES).await;
+            }
+            run_on_volume(cluster, "work", &[&format!("write -P {pattern} 0 1M")]).await;
+            *id = cluster.run_cli_json(&format!("backup create {location}")).await["backup"]["id"]
+                .take();
+        }
+    }
+    let report = clusters[1].run_cli_json(&format!("backup prune {location} 2")).await;
+    assert_eq!(report["removed_backups"], json!([2]));
+    let report = clusters[0].run_cli_json(&format!("backup prune {location} --keep 1")).await;
+    assert_eq!(report["removed_backups"], json!([1]));
+    for (cluster, id) in clusters.iter().zip(ids.iter().rev()) {
+        let command_line = format!("backup restore {location} --backup {id} work --as copy");
+        cluster.run_cli(&command_line).await.expect_success();
+        run_on_volume(cluster, "copy", &["read -P 2 0 1M"]).await;
     }
 }

@@ -39,6 +39,11 @@ impl StoreLocation {
             endpoint: endpoint.map(parse_endpoint).transpose()?,
         })
     }
+
+    /// Returns `None` for the default endpoint.
+    pub fn get_endpoint(&self) -> Option<&Url> {
+        self.endpoint.as_ref()
+    }
 }
 
 impl fmt::Display for StoreLocation {

@@ -28,6 +28,7 @@ use snapdisk_server::{Environment, Server, ServerConfig};
 use snapdisk_store::{Store, StoreConfig, connect_shards, has_key_write_limit, open_backend};
 use tokio::net::TcpSocket;
 
+use self::backup_connector::{S3Connector, refuse_backup_location};
 use self::copy_positions::{follow_copy_position, load_copy_positions, save_copy_position};
 use self::memory_monitor::MemoryMonitor;
 use self::revocations::RevocationFile;
@@ -89,6 +90,8 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
         tokio::try_join!(open_backend(&runtime, shards.clone(), confirmation), limit_tests.map(Ok))
     };
     let (backend, key_write_limits) = extend_start_timeout(open_store).await?;
+    let store = Store::new(runtime.clone(), backend.clone(), StoreConfig::default());
+    extend_start_timeout(refuse_backup_location(&store)).await?;
     if key_write_limits.contains(&true) && settings.lease_duration.is_none() {
         let lease_duration = KEY_WRITE_LIMIT_LEASE_DURATION;
         tracing::info!(?lease_duration, "the store limits the rate of writes to one key");
@@ -101,7 +104,6 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
     }
     let mut revocation_file = None;
     if let Some((credentials, directory)) = credentials.clone().zip(cache_directory.clone()) {
-        let store = Store::new(runtime.clone(), backend.clone(), StoreConfig::default());
         let file = RevocationFile { directory, credentials, store };
         config.revoked_credentials.extend(file.load_names().await?);
         revocation_file = Some(file);
@@ -124,10 +126,9 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
         authenticator,
         disk,
         replica_file,
-        backup_connector: Some(Arc::new(backup_connector::S3Connector {
-            store_config: settings.create_s3_config()?,
-            store_endpoint: settings.store_endpoint.iter().flatten().next().cloned(),
-        })),
+        backup_connector: Some(Arc::new(S3Connector::from_environment(
+            settings.create_s3_config()?,
+        ))),
     };
     // This can wait for the store, and for the leases of earlier servers.
     let server = extend_start_timeout(Server::start(config, environment)).await?;

@@ -32,6 +32,8 @@ pub struct ClusterOptions {
     pub server_arguments: Vec<String>,
     /// The content of each server's configuration file.
     pub server_config: String,
+    /// Added to each server's environment.
+    pub server_variables: Vec<(&'static str, &'static str)>,
 }
 
 impl Default for ClusterOptions {
@@ -44,6 +46,7 @@ impl Default for ClusterOptions {
             has_replicas: false,
             server_arguments: Vec::new(),
             server_config: String::new(),
+            server_variables: Vec::new(),
         }
     }
 }
@@ -194,7 +197,8 @@ impl Cluster {
             .arg(&cache_directory)
             .arg("--config")
             .arg(self.get_directory().join("server.toml"))
-            .args(&self.options.server_arguments);
+            .args(&self.options.server_arguments)
+            .envs(self.options.server_variables.clone());
         if self.options.has_credentials {
             command.arg("--credentials").arg(self.get_directory().join("pki/server"));
         }
