@@ -1,20 +1,25 @@
 //! Backups and prunes under the faults of the workload, and a restore of all volumes at its end.
 
+mod retention;
+
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use snapdisk_api::{
     ApiError, BackupList, BackupLocation, BackupReport, CreateBackupRequest, ErrorCode, Problem,
     PruneBackupsRequest, RestoreBackupRequest, VerifyBackupRequest,
 };
-use snapdisk_emulator::FaultConfig;
+use snapdisk_emulator::{DelayRange, FaultConfig};
 use snapdisk_server::Server;
+use snapdisk_store::{Operation, PutCondition, StoreBackend};
 use snapdisk_workload::CacheMode;
 
+use super::model::VolumeModel;
 use super::{STEP_TIMEOUT, Stage, Workload};
 
 const BACKUP_PROBABILITY: f64 = 0.25;
+const MAX_CORRUPTION_INTERVAL: Duration = Duration::from_secs(12);
 const MAX_CALL_INTERVAL: Duration = Duration::from_secs(2);
 
 fn get_location() -> BackupLocation {
@@ -31,6 +36,7 @@ impl Workload {
         if !self.random.draw_bool(BACKUP_PROBABILITY) {
             return false;
         }
+        let can_corrupt_catalog = self.random.draw_bool(0.3);
         for is_pruning in [false, false, true] {
             let workload = self.clone();
             self.spawn_task(async move {
@@ -44,7 +50,22 @@ impl Workload {
                 }
             });
         }
+        if can_corrupt_catalog {
+            let workload = self.clone();
+            self.spawn_task(async move { workload.corrupt_catalog_repeatedly().await });
+        }
         true
+    }
+
+    /// A deletion would let a late duplicate of the first PUT roll the catalog back.
+    async fn corrupt_catalog_repeatedly(&self) {
+        while self.get_stage() == Stage::Faulty {
+            self.sleep_unless_stopping(self.runtime.random_duration(MAX_CORRUPTION_INTERVAL)).await;
+            let bytes = format!("corrupt-{}", self.allocate_number());
+            let objects = &self.cluster.backup_bucket.objects;
+            let result = objects.put("backups/catalog", bytes.into(), PutCondition::Always).await;
+            result.expect("a memory store has no faults");
+        }
     }
 
     /// Returns `None` if the server is down, or the call fails in a way that faults explain.
@@ -88,7 +109,9 @@ impl Workload {
             Ok(report) => report.problems.into_iter().find(|it| !it.is_unverified)?.message,
             Err(error) => Some(error).filter(|it| it.code == ErrorCode::DataLoss)?.message,
         };
-        let is_pruned = self.list_backups().await?.backups.iter().all(|backup| backup.id != id);
+        // A rebuilt catalog also lists a pruned backup whose index remains.
+        let backups = self.list_backups().await?.backups;
+        let is_pruned = backups.iter().all(|backup| backup.id != id || backup.is_recovered);
         assert!(is_pruned, "backup {id} is damaged: {damage}");
         Some(())
     }
@@ -116,22 +139,58 @@ impl Workload {
         outcome.result.unwrap_or_else(|error| panic!("a final call on backups failed: {error:?}"))
     }
 
+    /// Returns the identifier of the new backup, and whether the call was repeated.
+    async fn request_final_backup(&self, full: bool) -> (u64, bool) {
+        let id = self.allocate_request_id();
+        let call = |server: Server| async move {
+            let request =
+                CreateBackupRequest { location: get_location(), full, ..Default::default() };
+            server.backups.create_backup(id, request, &|_| ()).await
+        };
+        let outcome = self.cluster.call_api_with_timeouts(STEP_TIMEOUT..=STEP_TIMEOUT, call).await;
+        match outcome.result {
+            Ok(BackupReport { backup: Some(backup), .. }) => (backup.id, outcome.was_repeated),
+            result => panic!("the final backup has failed: {result:?}"),
+        }
+    }
+
+    async fn back_up_all_volumes(&self) -> u64 {
+        self.request_final_backup(false).await.0
+    }
+
+    /// Reads the whole volume, and then writes to it with FUA.
+    async fn verify_head(&self, volume: &VolumeModel) {
+        let (client_id, mode) = (self.allocate_number(), CacheMode::WriteThrough);
+        let session = self.checker.open_session(volume.key, client_id, mode);
+        self.verify_export(&volume.name, session).await;
+    }
+
     /// Backs up the idle volumes on top of the earlier backups, deletes them, and restores them. The
     /// checker then expects the same content as before.
     pub async fn restore_final_backup(&self) {
         let bucket = &self.cluster.backup_bucket;
-        bucket.store.set_config(FaultConfig::with_latency(self.cluster.config.store.latency));
-        let id = self.allocate_request_id();
-        let report = self.finish_call(|server| async move {
-            let request = CreateBackupRequest { location: get_location(), ..Default::default() };
-            server.backups.create_backup(id, request, &|_| ()).await
+        let healthy = FaultConfig::with_latency(self.cluster.config.store.latency);
+        // The prune reads the catalog before the run opens, and lists the objects of that run.
+        bucket.store.set_config(FaultConfig {
+            operations: vec![Operation::List],
+            key_substring: "backups/indexes/".into(),
+            tail_probability: 0.5,
+            tail_delay: DelayRange::from_millis(200, 2000),
+            ..healthy.clone()
         });
-        let BackupReport { backup, problems } = report.await;
-        assert_eq!(problems, [], "the final backup has failed");
-        let final_id = backup.map(|backup| backup.id);
+        let prune = self.finish_call(async |server| {
+            let request = PruneBackupsRequest { location: get_location(), ..Default::default() };
+            server.backups.prune_backups(request).await
+        });
+        join(prune, self.back_up_all_volumes()).await;
+        bucket.store.set_config(healthy);
+        // The final backup finds the manifests of its base, and durable writes that are only in logs.
+        let volumes = self.state.lock().volumes.clone();
+        join_all(volumes.iter().map(|volume| self.verify_head(volume))).await;
+        let final_id = Some(self.back_up_all_volumes().await);
         let list =
             self.finish_call(async |it| it.backups.list_backups(&get_location()).await).await;
-        for id in list.backups.iter().map(|backup| Some(backup.id)) {
+        for id in list.backups.iter().filter(|it| !it.is_recovered).map(|backup| Some(backup.id)) {
             let report = self.finish_call(|server| async move {
                 let request =
                     VerifyBackupRequest { location: get_location(), backup: id, volumes: vec![] };
@@ -141,13 +200,14 @@ impl Workload {
         }
         self.delete_and_collect_volumes().await;
         assert_eq!(self.restore_during_collections(final_id).await, [], "the restore has failed");
-        let volumes = self.state.lock().volumes.clone();
+        // Only the pins of the restored forks now keep the segments of their sources.
+        for _ in 0..2 {
+            self.finish_call(async |it| it.jobs.run_gc(Default::default(), &|_| ()).await).await;
+        }
         let expected = volumes.iter().map(|volume| volume.name.clone()).collect();
         assert_eq!(self.list_volume_names().await, expected, "wrong list of restored volumes");
         join_all(volumes.iter().map(|volume| async {
-            let (client_id, mode) = (self.allocate_number(), CacheMode::WriteThrough);
-            let session = self.checker.open_session(volume.key, client_id, mode);
-            self.verify_export(&volume.name, session).await;
+            self.verify_head(volume).await;
             let snapshots = volume.snapshots.lock().clone();
             for snapshot in snapshots {
                 let export_name = format!("{}@{}", volume.name, snapshot.name);
@@ -156,22 +216,25 @@ impl Workload {
         }))
         .await;
         self.runtime.mark_coverage("admin_backup_restored");
+        self.check_retention(&volumes).await;
 
+        let list =
+            self.finish_call(async |it| it.backups.list_backups(&get_location()).await).await;
         let ids = list.backups.iter().map(|it| it.id);
         let ids = Vec::from_iter(ids.chain(list.incomplete_backups.iter().map(|it| it.id)));
         // A late duplicate of a PUT can recreate an object after a prune.
         while bucket.objects.list_objects("backups/").len() > 1 {
-            let request = PruneBackupsRequest {
-                location: get_location(),
-                backups: ids.clone(),
-                ..Default::default()
-            };
-            let prune = |server: Server| {
-                let request = request.clone();
-                async move { server.backups.prune_backups(request).await }
-            };
-            self.finish_call(prune).await;
+            self.remove_backups(&ids).await;
         }
+    }
+
+    async fn remove_backups(&self, ids: &[u64]) {
+        let prune = |server: Server| {
+            let (location, backups) = (get_location(), ids.to_vec());
+            let request = PruneBackupsRequest { location, backups, ..Default::default() };
+            async move { server.backups.prune_backups(request).await }
+        };
+        self.finish_call(prune).await;
     }
 
     /// `backup` is needed after a rollback of the bucket, whose earlier backups are of another cluster.
