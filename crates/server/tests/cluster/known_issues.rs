@@ -1,5 +1,9 @@
 //! Open bugs. Each test is named for the correct behaviour, and expects the symptom of its bug.
 
+mod overload;
+mod shared_stalls;
+mod wrong_reports;
+
 use snapdisk_api::{CreateSnapshotRequest, ErrorCode, RequestId};
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_server::Server;

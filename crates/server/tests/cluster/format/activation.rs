@@ -232,6 +232,25 @@ fn unreachable_old_server_delays_the_activation_only_until_a_timeout() {
     });
 }
 
+/// A known issue: the timeout counts from the start of the current lease.
+#[test]
+#[should_panic(expected = "a short outage has restarted the wait for the old server")]
+fn short_store_outage_does_not_restart_the_wait_for_an_unreachable_old_server() {
+    run_configured_cluster(0, configure_server, async |cluster| {
+        let old_server = start_old_server(cluster).await;
+        add_node(cluster, 0).await;
+        old_server.engine.fence();
+        cluster.sleep(OUTDATED_SERVER_TIMEOUT_SECONDS - 30.0).await;
+        let outage = snapdisk_emulator::FaultConfig { is_unavailable: true, ..Default::default() };
+        cluster.nodes[0].set_store_faults(outage);
+        cluster.sleep(3.0).await;
+        cluster.nodes[0].set_store_faults(Default::default());
+        cluster.sleep(60.0).await;
+        let is_active = get_status(cluster).await.format_version == FORMAT_VERSION;
+        assert!(is_active, "a short outage has restarted the wait for the old server");
+    });
+}
+
 async fn attach_volume(cluster: &Cluster, name: &str) -> NbdGateway {
     let mut config = GatewayConfig::new(name, vec![cluster.nodes[0].name.clone()], "gateway");
     // The old server answers no call, so it may have a connection to the volume.
