@@ -112,6 +112,7 @@ Each topic lists its basic designs first.
 - [SIGTERM during rejections by the store ended as a crash](shutdown-during-store-rejections.md)
 - [SIGTERM ended as a crash](shutdown-ended-as-crash.md)
 - [SIGTERM in the outage of one shard stalled the volumes of the others](shutdown-in-shard-outage.md)
+- [A closed standard output hid a failed drain](closed-output-hid-a-failed-drain.md)
 
 ## Gateways
 

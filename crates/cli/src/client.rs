@@ -10,7 +10,7 @@ use snapdisk_api::client::Client;
 use snapdisk_host::ClusterAccess;
 use snapdisk_runtime::Network;
 
-use crate::output::print_line;
+use crate::output::{OutputClosed, print_line};
 
 /// The API URLs of `snapdisk dev` with its default port and server count.
 const DEFAULT_API_URLS: &str =
@@ -59,16 +59,16 @@ impl ClientOptions {
         Ok(self.get_cluster_access().create_network()?)
     }
 
-    /// Prints `value` as JSON or, without `--json`, as `format_text` renders it.
+    /// Prints `value` as JSON or, without `--json`, as `format_text` renders it. A closed standard
+    /// output is no error, since it must not hide a failure that the command has yet to report.
     pub fn print<T: Serialize>(
         &self,
         value: &T,
         format_text: impl FnOnce(&T) -> String,
     ) -> Result<()> {
-        print_line(&if self.json {
-            serde_json::to_string_pretty(value)?
-        } else {
-            format_text(value)
-        })
+        let text =
+            if self.json { serde_json::to_string_pretty(value)? } else { format_text(value) };
+        print_line(&text)
+            .or_else(|error| if error.is::<OutputClosed>() { Ok(()) } else { Err(error) })
     }
 }

@@ -197,3 +197,24 @@ async fn long_check_continues_after_a_shorter_outage() {
     assert_eq!(tokio::join!(check, interrupt).0.unwrap().volume_count, 1);
     assert!(total_counts.borrow().is_sorted(), "the check has started again");
 }
+
+/// The API is a mock, whose report says that the server still has a replica.
+#[tokio::test]
+async fn closed_output_does_not_hide_a_failed_drain() {
+    let report = snapdisk_api::DrainReport {
+        moved_volume_count: 0,
+        remaining_replica_count: 1,
+        other_bucket_replica_count: 0,
+    };
+    let body = format!("{}\n", json!({ "report": report }));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let router = axum::Router::new().fallback(async move || body);
+    let _server = tokio::spawn(async { axum::serve(listener, router).await });
+    let mut command = crate::harness::create_snapdisk_command(&["--api", &url, "drain", "server"]);
+    command.stdout(std::io::pipe().unwrap().1).stderr(std::process::Stdio::piped());
+    let child = tokio::process::Command::from(command).spawn().unwrap();
+    let output = child.wait_with_output().await.unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("keep its --replica-dir"));
+}
