@@ -44,6 +44,7 @@ Each topic lists its basic designs first.
 - [A write with two partial blocks starved](write-with-two-partial-blocks-starved.md)
 - [A server with more load than CPUs](overload.md)
 - [Sequential writes on two cores](sequential-writes-on-two-cores.md)
+- [A smaller disk cache kept its space](smaller-disk-cache-kept-its-space.md)
 
 ## Ownership and takeover
 

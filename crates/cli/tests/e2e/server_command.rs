@@ -126,3 +126,23 @@ async fn serves_although_nobody_reads_its_terminal() {
         assert_eq!(response.unwrap().status(), 404);
     }
 }
+
+#[tokio::test]
+async fn smaller_disk_cache_frees_its_space() {
+    let server_config = "disk_cache = '256MiB'".to_owned();
+    let options = ClusterOptions { server_count: 1, server_config, ..Default::default() };
+    let mut cluster = Cluster::start_with_options(options).await;
+    cluster.create_volume("work", 1 << 20).await;
+    let (uri, directory) = (cluster.servers[0].get_uri("work"), cluster.get_directory().to_owned());
+    run_qemu_io(&uri, &["write -P 7 0 64k"]).await.expect_success();
+    // The log's part of the cache is at the end of the file.
+    let get_size_bytes = || fs::metadata(directory.join("server-0/cache")).unwrap().len();
+    wait_until("the cache has the write", async || get_size_bytes() > 64 << 20).await;
+    for size_bytes in [64 << 20, 0] {
+        assert!(cluster.servers[0].process.terminate().await.success());
+        fs::write(directory.join("server.toml"), format!("disk_cache = {size_bytes}")).unwrap();
+        cluster.servers[0].restart().await;
+        assert!(get_size_bytes() <= size_bytes, "the cache has {} bytes", get_size_bytes());
+        run_qemu_io(&uri, &["read -P 7 0 64k"]).await.expect_success();
+    }
+}

@@ -34,6 +34,14 @@ impl FileDisk {
         Ok(file.into())
     }
 
+    /// Frees the part of the file beyond `size_bytes`.
+    pub fn limit_size(&self, size_bytes: u64) -> io::Result<()> {
+        if self.file.metadata()?.len() > size_bytes {
+            self.file.set_len(size_bytes)?;
+        }
+        Ok(())
+    }
+
     async fn run_blocking<T: Send + 'static>(
         &self,
         call: impl FnOnce() -> io::Result<T> + Send + 'static,

@@ -223,16 +223,28 @@ fn open_cache(settings: &Settings, config: &ServerConfig) -> Result<Option<Arc<d
     if config.object_cache.disk_cache_bytes == 0 {
         if let Some(directory) = directory {
             record_process_in_directory("--cache-dir", &directory, "cache");
+            let path = directory.join("cache");
+            if path.exists() {
+                warn_if_not_shrunk(FileDisk::open(&path).and_then(|disk| disk.limit_size(0)));
+            }
         }
         return Ok(None);
     }
     let directory = directory.context("HOME is not set; pass --cache-dir")?;
     let mut disk = open_in_directory("--cache-dir", &directory, "cache", FileDisk::open)?;
+    warn_if_not_shrunk(disk.limit_size(config.object_cache.disk_cache_bytes));
     // Different filesystems may be on one device too.
     if settings.replica_dir.is_some() {
         disk.pace_write_back().context("cannot start the write-back thread")?;
     }
     Ok(Some(Arc::new(disk)))
+}
+
+/// A failed cache disk must not stop the server.
+fn warn_if_not_shrunk(result: io::Result<()>) {
+    if let Err(error) = result {
+        tracing::warn!(%error, "cannot shrink the cache file to --disk-cache");
+    }
 }
 
 fn open_replica_file(settings: &Settings) -> Result<Option<Arc<dyn DurableFile>>> {
