@@ -5,8 +5,10 @@
  * Writes are numbered, and a content is the number of its last write. The model asserts that:
  * - the incoming gateway starts with every write that the source has acknowledged, and with no other;
  * - the source has no write acknowledged after the handover;
- * - each read of the incoming gateway has every write that was acknowledged before it; and
- * - the source keeps its attachment unless the incoming gateway has received a write.
+ * - each read of the incoming gateway has every write that was acknowledged before it;
+ * - the source keeps its attachment unless the incoming gateway has received a write;
+ * - a write that its client has abandoned never follows a later write of the source; and
+ * - without a write, the gateway takes over only if it has had a client, and no other gateway waits.
  *
  * scripts/check-models requires that the model has no error, and that each variant has one.
  *
@@ -18,7 +20,11 @@
  * Variant UNCONFIRMED_READ:     a replaced owner answers the incoming gateway's reads
  * Variant IGNORE_UNCLEAN_END:   the incoming gateway follows an attachment that was forced to end
  * Variant IGNORE_OTHER_WRITER:  it follows a clean detach although another client has written since
- * Variant TAKE_OVER_AT_START:   it takes over without a write, so a cancelled migration fails */
+ * Variant TAKE_OVER_AT_START:   it takes over without a write, so a cancelled migration fails
+ * Variant RETAIN_EARLY_WRITE:   it keeps a write whose client closes before the handover
+ * Variant NO_SECOND_CHECK:      it checks the write's connection only before its call
+ * Variant NO_CLIENT_CHECK:      it follows the source's detach without a client
+ * Variant IGNORE_OTHER_GATEWAY: it follows the source's detach although another gateway waits too */
 #define OWNER_COUNT 3
 #define MAX_WRITES 2
 
@@ -35,7 +41,13 @@ byte applied[OWNER_COUNT];
 bit is_replay_pending[OWNER_COUNT], is_paused[OWNER_COUNT];
 
 byte source_link, acknowledged;
-bit has_incoming_write;
+/* The incoming gateway's client. A kill of that gateway also closes the connection. */
+bit has_had_client, has_incoming_write, is_closed;
+/* The source has had a write acknowledged since the client abandoned its own. */
+bit is_write_obsolete;
+/* A call that has been sent can apply at any later time. */
+bit is_write_call_sent, is_detach_call_sent;
+bit has_other_gateway;
 
 #define is_serving(server) (known_attachment[server] == SOURCE && (!is_paused[server] || NO_PAUSE))
 
@@ -46,6 +58,7 @@ end: do
     is_serving(source_link) && applied[source_link] < MAX_WRITES ->
     applied[source_link]++;
     if :: applied[source_link] > acknowledged -> acknowledged = applied[source_link] :: else fi;
+    is_write_obsolete = is_closed;
     assert(attachment != INCOMING)
   }
   :: atomic { source_link != owner && attachment == SOURCE -> source_link = owner }
@@ -79,7 +92,6 @@ end: do
 active proctype incoming_reader() {
   byte server, expected, content;
 end: do
-  :: has_incoming_write = 1
   :: atomic { select (server : 0 .. owner); expected = acknowledged }
 end_lookup:
      atomic {
@@ -93,12 +105,37 @@ end_lookup:
   od
 }
 
+active proctype incoming_writer() {
+end: do
+  :: atomic { attachment == SOURCE -> has_other_gateway = 1 }
+  :: atomic { !is_closed -> has_had_client = 1 }
+  :: atomic { has_had_client && !is_closed -> has_incoming_write = 1 }
+  :: atomic { has_had_client -> is_closed = 1 }
+  :: atomic {
+    has_incoming_write && (!is_closed || RETAIN_EARLY_WRITE) || TAKE_OVER_AT_START ->
+    is_write_call_sent = 1
+  }
+  :: atomic {
+    attachment != SOURCE && (has_had_client && !is_closed || NO_CLIENT_CHECK) ->
+    is_detach_call_sent = 1
+  }
+  /* The write gets its number. */
+  :: atomic {
+    attachment == INCOMING && has_incoming_write &&
+    (!is_closed || RETAIN_EARLY_WRITE || NO_SECOND_CHECK && is_write_call_sent) ->
+    assert(!is_write_obsolete)
+  }
+  od
+}
+
 /* Each owner can receive a copy of the call, at any later time. */
 active [OWNER_COUNT] proctype handover() {
-  byte server = _pid - 3;
+  byte server = _pid - 4;
 end_call:
   atomic {
-    server <= owner && (has_incoming_write || attachment != SOURCE || TAKE_OVER_AT_START) &&
+    server <= owner &&
+    (is_write_call_sent || is_detach_call_sent && known_attachment[server] != SOURCE &&
+       (!has_other_gateway || IGNORE_OTHER_GATEWAY)) &&
     (known_attachment[server] == SOURCE && (!is_replay_pending[server] || NO_REPLAY_WAIT) &&
        (applied[server] <= durable || NO_FLUSH) ||
      known_attachment[server] == DETACHED && (!has_other_write || IGNORE_OTHER_WRITER) ||
@@ -109,7 +146,7 @@ end_commit:
   atomic {
     server == owner || UNCONDITIONAL_COMMIT ->
     assert(durable >= acknowledged && !has_other_write);
-    assert(has_incoming_write || attachment != SOURCE);
+    assert(has_incoming_write || attachment != SOURCE && has_had_client && !has_other_gateway);
     attachment = INCOMING; known_attachment[server] = INCOMING; is_paused[server] = 0
   }
 }

@@ -299,6 +299,15 @@ impl WriteGuard {
         }
     }
 
+    /// Awaits `future`, and meanwhile reads ahead, so that a proxy can deliver its client's close.
+    pub async fn read_ahead_during(&self, future: impl Future<Output = ()>) -> io::Result<()> {
+        let mut future = std::pin::pin!(future);
+        if self.fill_read_ahead(&mut future).await?.is_none() {
+            future.await;
+        }
+        Ok(())
+    }
+
     /// Returns a copy of the input that the connection's reader has yet to read. The client must have
     /// closed the connection.
     pub async fn peek_remaining_input(&self) -> io::Result<ReadHalf> {

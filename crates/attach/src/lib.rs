@@ -8,6 +8,7 @@ mod abandoned_writes;
 mod client_reply;
 mod ephemeral;
 mod export_names;
+mod first_write;
 pub mod kernel;
 mod listener;
 mod nbd_gateway;

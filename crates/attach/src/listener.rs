@@ -8,6 +8,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use snapdisk_block::BlockDevice;
+use snapdisk_gateway::QueuedDevice;
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_nbd::{
     ExportInfo, Features, HandshakeEvent, ServerHandshake, ServerTransmission, TransportError,
@@ -17,6 +18,7 @@ use snapdisk_runtime::{Connection, Listener, Runtime, UnreadBytesProbe};
 use crate::abandoned_writes::{AbandonedWriteFilter, InheritedGuard, WriteGuard};
 use crate::client_reply::ClientReply;
 use crate::export_names::ExportNames;
+use crate::first_write::ClientKind;
 use crate::transmission::{ConnectionEnd, serve_requests};
 
 pub(crate) const MAX_CLIENT_COUNT: usize = 64;
@@ -39,7 +41,7 @@ pub struct Negotiation {
 #[derive(Clone)]
 pub(crate) struct SocketServer {
     pub runtime: Runtime,
-    pub device: Arc<dyn BlockDevice<ClientReply>>,
+    pub device: Arc<QueuedDevice<ClientReply>>,
     pub names: Arc<ExportNames>,
     pub filter: Arc<AbandonedWriteFilter>,
 }
@@ -94,7 +96,7 @@ impl SocketServer {
             has_block_status,
             guard: None,
         });
-        let end = serve_requests(runtime, &**device, transmission, &guard).await;
+        let end = serve_requests(runtime, device, transmission, &guard, ClientKind::Socket).await;
         if end == ConnectionEnd::Disconnect {
             names.record_disconnect(export_name);
         }

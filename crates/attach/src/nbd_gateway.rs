@@ -19,6 +19,7 @@ use crate::abandoned_writes::{AbandonedWriteFilter, SpillFileFactory};
 use crate::client_reply::ClientReply;
 use crate::ephemeral::start_ephemeral_device;
 use crate::export_names::ExportNames;
+use crate::first_write::ClientKind;
 use crate::listener::SocketServer;
 use crate::transmission::{ConnectionEnd, serve_requests};
 
@@ -147,6 +148,11 @@ impl NbdGateway {
         self.gateway.get_resume_state()
     }
 
+    /// See [`Gateway::restore_device_write`].
+    pub(crate) fn restore_device_write(&self) {
+        self.gateway.restore_device_write();
+    }
+
     pub(crate) fn get_runtime(&self) -> &Runtime {
         &self.runtime
     }
@@ -200,7 +206,7 @@ impl NbdGateway {
                 .create_guard(connection.count_unread_bytes.clone(), 0);
             let connection = guard.monitor_connection(connection);
             let transmission = ServerTransmission::new(connection, Features::default());
-            serve_requests(&runtime, &*device, transmission, &guard).await
+            serve_requests(&runtime, &device, transmission, &guard, ClientKind::Kernel).await
         })
     }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_block::{BlockDevice, MemoryAccount, MemoryCharge, Operation, Write, WriteSubmission};
+use snapdisk_gateway::QueuedDevice;
 use snapdisk_nbd::{
     Command, Features, ReplyQueue, ReplySlot, Request, RequestReader, ServerTransmission,
     TransportError,
@@ -18,6 +19,7 @@ use snapdisk_write_order::{ConnectionStatus, WriteRefusal};
 
 use crate::abandoned_writes::WriteGuard;
 use crate::client_reply::ClientReply;
+use crate::first_write::{ClientKind, FirstWriteGuard};
 
 /// A payload holds a permit of the write buffer while it is received. The timeout applies only
 /// while another write waits for that buffer.
@@ -38,13 +40,16 @@ pub(crate) enum ConnectionEnd {
 
 pub(crate) async fn serve_requests(
     runtime: &Runtime,
-    device: &dyn BlockDevice<ClientReply>,
+    device: &QueuedDevice<ClientReply>,
     transmission: ServerTransmission,
     guard: &WriteGuard,
+    client_kind: ClientKind,
 ) -> ConnectionEnd {
     let ServerTransmission { requests, replies, writer, features, is_peer_closed, .. } =
         transmission;
     let is_peer_closed = &is_peer_closed;
+    let gate = device.get_handover_gate();
+    let first_write_guard = &FirstWriteGuard::new(runtime, gate, client_kind, is_peer_closed);
     // Otherwise an old write of another connection would cancel the writes that precede a DISC.
     guard.clear_recent_ranges_if_open(is_peer_closed);
     guard.start_transmission();
@@ -53,6 +58,7 @@ pub(crate) async fn serve_requests(
             guard.wait_for_open_check().await;
             guard.clear_recent_ranges_if_open(is_peer_closed);
             guard.sample_sockets();
+            first_write_guard.confirm_open_connection();
         }
     };
     let client = Client {
@@ -63,6 +69,7 @@ pub(crate) async fn serve_requests(
         features,
         is_peer_closed,
         guard,
+        first_write_guard,
         has_disconnect: false,
     };
     let result = tokio::select! {
@@ -94,12 +101,13 @@ async fn acquire_charge(
 
 struct Client<'a> {
     runtime: &'a Runtime,
-    device: &'a dyn BlockDevice<ClientReply>,
+    device: &'a QueuedDevice<ClientReply>,
     requests: RequestReader,
     replies: ReplyQueue,
     features: Features,
     is_peer_closed: &'a PeerCloseProbe,
     guard: &'a WriteGuard,
+    first_write_guard: &'a FirstWriteGuard<'a>,
     /// The client has closed the connection, and the unread input contains DISC.
     has_disconnect: bool,
 }
@@ -146,6 +154,7 @@ impl Client<'_> {
             Operation::Flush => self.device.submit_flush(reply),
             Operation::Write { offset, kind, is_fua } => {
                 let range = offset..offset + u64::from(request.length);
+                self.first_write_guard.wait_for_handover(self.guard).await?;
                 self.guard.wait_for_older_backlogs().await;
                 let write_buffer = self.device.get_write_buffer();
                 let permit = write_buffer.acquire_permit(request.get_payload_length());

@@ -74,6 +74,8 @@ impl From<VolumeError> for OwnerError {
             VolumeError::Object(error) => return error.into(),
             VolumeError::Attached { .. } | VolumeError::InUse => ErrorCode::InUse,
             VolumeError::ReplayPending
+            | VolumeError::HandoverTimeout
+            | VolumeError::HandoverExpected
             | VolumeError::Unfenced(_)
             | VolumeError::ConnectionExpected { .. } => ErrorCode::Unavailable,
             VolumeError::OutOfRange { .. } => ErrorCode::InvalidArgument,

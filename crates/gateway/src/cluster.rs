@@ -207,12 +207,16 @@ impl Cluster {
             on_greeting();
             let introduction = Introduction { recipient, cluster_log: *self.cluster_log.lock() };
             let server_log = send_introduction(&mut handshake, introduction).await?;
+            let mut call = call.clone();
+            if let Call::TakeOver(request) = &mut call {
+                request.sent_at = self.runtime.now().0;
+            }
             let result: Result<T, Refusal> =
-                call_service(&mut handshake, Service::Gateway, call).await?;
+                call_service(&mut handshake, Service::Gateway, &call).await?;
             if result.is_ok() {
                 *self.cluster_log.lock() = Some(server_log);
             }
-            let result = result.map_err(|refusal| classify_refusal(call, refusal));
+            let result = result.map_err(|refusal| classify_refusal(&call, refusal));
             Ok::<_, CallError>(result.map(|output| (output, handshake.into_connection())))
         };
         // These calls make several store requests in sequence.

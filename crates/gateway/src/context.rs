@@ -1,6 +1,7 @@
 //! State shared by the supervisor and the links of one attachment.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use snapdisk_block::Completion;
@@ -24,6 +25,8 @@ pub(crate) struct Context<C> {
     pub device: Arc<QueuedDevice<C>>,
     /// `Some` while this gateway is incoming.
     pub handover_source: Mutex<Option<HandoverSource>>,
+    /// The source has detached, and the owner has deferred the handover.
+    pub is_handover_deferred: AtomicBool,
 }
 
 impl<C: Completion> Context<C> {

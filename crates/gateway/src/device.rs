@@ -17,6 +17,7 @@ use snapdisk_runtime::{Runtime, Watch};
 
 use crate::config::GatewayConfig;
 use crate::error::GatewayError;
+use crate::handover_gate::HandoverGate;
 use crate::queue::RequestQueue;
 use crate::statistics::GatewayStatistics;
 use crate::write_ring::{EMPTY_WRITE_KIND, Recovered, WriteRing};
@@ -40,6 +41,7 @@ pub struct QueuedDevice<C> {
     is_read_only: bool,
     stall_timeout: Duration,
     queue: Watch<RequestQueue<C>>,
+    handover_gate: HandoverGate,
     write_buffer: WriteBuffer,
     read_account: Option<Arc<MemoryAccount>>,
     status: Watch<Status>,
@@ -76,6 +78,7 @@ impl<C: Completion> QueuedDevice<C> {
             is_read_only,
             stall_timeout: config.stall_timeout,
             queue: Watch::new(queue),
+            handover_gate: HandoverGate::default(),
             write_buffer: WriteBuffer::new(
                 config.write_buffer_bytes,
                 max_permit_bytes,
@@ -140,6 +143,11 @@ impl<C: Completion> QueuedDevice<C> {
         self.status.wait_for(get_changed_size).await
     }
 
+    /// A write may be submitted only once the gate is open.
+    pub fn get_handover_gate(&self) -> &HandoverGate {
+        &self.handover_gate
+    }
+
     pub fn get_statistics(&self) -> GatewayStatistics {
         let retained_bytes = self.queue.lock().count_retained_bytes();
         GatewayStatistics { retained_bytes, ..*self.statistics.lock() }
@@ -169,6 +177,7 @@ impl<C: Completion> QueuedDevice<C> {
             callback();
         }
         self.queue.update(transition);
+        self.handover_gate.set_closed(false);
     }
 
     /// After a failure every request gets EIO, and writes that were not flushed may be lost.
@@ -182,7 +191,7 @@ impl<C: Completion> QueuedDevice<C> {
     }
 
     /// Refuses new requests, makes all writes durable and ends the attachment, unless a handover has
-    /// done so. An incoming gateway without a write leaves the source's attachment as it is.
+    /// done so. An incoming gateway leaves the source's attachment as it is.
     pub async fn detach(&self) -> Result<(), GatewayError> {
         self.start_failing_requests(RequestQueue::close);
         match self.wait_until_ended().await {
@@ -241,11 +250,7 @@ impl<C: Completion> QueuedDevice<C> {
 
     pub(crate) fn set_incoming(&self, is_incoming: bool) {
         self.queue.update(|queue| queue.is_incoming = is_incoming);
-    }
-
-    /// Returns at once if an earlier process of the attachment has received a write.
-    pub(crate) async fn wait_for_first_write(&self) {
-        self.queue.wait_until(|queue| queue.get_last_write_number() > 0).await
+        self.handover_gate.set_closed(is_incoming);
     }
 
     /// Waits for the next command, and returns it with its payload. Cancel-safe.
@@ -312,7 +317,9 @@ impl<C: Completion> QueuedDevice<C> {
         loop {
             let (age_ticks, idle_ticks) = {
                 let mut queue = self.queue.lock();
-                queue.set_buffer_full(self.write_buffer.has_waiter());
+                queue.set_buffer_full(
+                    self.write_buffer.has_waiter() || self.handover_gate.has_waiting_write(),
+                );
                 (queue.advance_tick(), queue.count_ticks_since_progress())
             };
             if age_ticks.min(idle_ticks) > tick_limit {

@@ -32,6 +32,11 @@ pub enum GatewayError {
     /// Only a resume fails with it. The volume has every write that has completed.
     #[error("the previous process had begun a detach, which is now complete")]
     Detached,
+    #[error(
+        "the source has continued to write while this gateway's first write waited for the \
+         handover, so the source keeps the attachment"
+    )]
+    SourceContinued,
     #[error("the attached snapshot {0} has been deleted, and another one has its name")]
     SnapshotNameReused(String),
     #[error("the volume has writes only up to number {applied}, but {durable} were durable")]
@@ -59,6 +64,7 @@ impl GatewayError {
             Self::Detached => Some(AttachmentEnd::Detached),
             Self::HandedOver => Some(AttachmentEnd::HandedOver),
             Self::AttachmentEnded
+            | Self::SourceContinued
             | Self::SnapshotNameReused(_)
             | Self::WritesLost { .. }
             | Self::InvalidProgress { .. }
@@ -84,6 +90,7 @@ impl From<Refusal> for GatewayError {
     fn from(refusal: Refusal) -> Self {
         match refusal {
             Refusal::AttachmentEnded => Self::AttachmentEnded,
+            Refusal::SourceContinued => Self::SourceContinued,
             refusal => Self::Rejected(refusal.to_string()),
         }
     }

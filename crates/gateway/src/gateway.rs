@@ -12,7 +12,7 @@ use snapdisk_format::manifest::{HandoverSource, Incarnation, SectorSizeRecord};
 use snapdisk_protocol::gateway::{
     AttachForkRequest, AttachRequest, Attached, Call, Export, Forked, Refusal, Resolved,
 };
-use snapdisk_runtime::{Network, Runtime, Task};
+use snapdisk_runtime::{Instant, Network, Runtime, Task};
 
 use crate::cluster::Cluster;
 use crate::config::GatewayConfig;
@@ -105,7 +105,9 @@ impl<C: Completion + Send + 'static> Gateway<C> {
                     attachment,
                     gateway_token: attached.gateway_token,
                     is_single_writer: attached.is_single_writer,
+                    sector_size: SectorSizeRecord::Unknown,
                 }),
+                device_write_arrival: None,
             };
             Ok::<_, GatewayError>((state, attached.owner))
         };
@@ -135,6 +137,7 @@ impl<C: Completion + Send + 'static> Gateway<C> {
             hold,
             device,
             handover_source,
+            is_handover_deferred: Default::default(),
         });
         // Without `is_incoming`, a resume must not displace the source, and so succeeds only after the
         // handover. The previous process also records a detach only after the handover.
@@ -169,12 +172,21 @@ impl<C: Completion + Send + 'static> Gateway<C> {
         let (servers, cluster_log) = (cluster.list_servers(None), cluster.get_cluster_log());
         let confirmed_hold = self.context.hold.as_ref().and_then(HoldState::get_confirmed_id);
         let handover_source = self.context.get_handover_source();
+        let arrival = self.context.device.get_handover_gate().get_device_write_arrival();
         ResumeState {
+            device_write_arrival: arrival.map(|it| it.0),
             servers,
             cluster_log,
             confirmed_hold,
             handover_source,
             ..self.initial_state.clone()
+        }
+    }
+
+    /// Call it before the kernel device of the previous process is resumed, which resends its writes.
+    pub fn restore_device_write(&self) {
+        if let Some(arrival) = self.initial_state.device_write_arrival {
+            self.context.device.get_handover_gate().register_device_write(Instant(arrival));
         }
     }
 
@@ -192,22 +204,40 @@ impl<C: Completion + Send + 'static> Gateway<C> {
         Ok(())
     }
 
-    /// Returns the record of the volume or snapshot, or `None` if the cluster keeps none.
+    /// Returns the record of the volume or snapshot, or `None` if the cluster keeps none. The
+    /// handover to an incoming gateway then requires that size.
     pub async fn read_sector_size(&self) -> Result<Option<SectorSizeRecord>, GatewayError> {
         if let Some(record) = self.initial_sector_size.lock().take() {
             return Ok(Some(record));
         }
         let target = self.context.config.target.clone();
-        let resolved = self.call_cluster(&Call::Resolve { target }).await?;
+        let resolved: Resolved = self.call_cluster(&Call::Resolve { target }).await?;
+        if let Some(source) = &mut *self.context.handover_source.lock() {
+            source.sector_size = resolved.sector_size.unwrap_or_default();
+        }
         self.check_snapshot_name(&resolved).map(|()| resolved.sector_size)
     }
 
     /// Asks the volume's owner to accept `record`, which it refuses if partitions could move. Does
-    /// nothing for a snapshot.
+    /// nothing for a snapshot. An incoming gateway only compares the sizes, and its handover records it.
     pub async fn record_sector_size(&self, record: SectorSizeRecord) -> Result<(), GatewayError> {
-        let Export::Volume { volume, attachment } = self.context.get_current_export() else {
+        let Export::Volume { volume, attachment } = self.context.export else { return Ok(()) };
+        if self.context.get_handover_source().is_some() {
+            self.read_sector_size().await?;
+        }
+        if let Some(source) = &mut *self.context.handover_source.lock() {
+            if let Some(size) = source.sector_size.get_size()
+                && !source.accepts_sector_size(record)
+            {
+                return Err(GatewayError::Rejected(format!(
+                    "volume {} has {}-byte sectors, which --incoming cannot change",
+                    self.context.config.target,
+                    size.get_bytes()
+                )));
+            }
+            source.sector_size = record;
             return Ok(());
-        };
+        }
         self.call_cluster(&Call::RecordSectorSize { volume, attachment, record }).await
     }
 

@@ -1,14 +1,19 @@
 //! The handover of an attachment, as its incoming gateway and its source see it.
 //!
-//! An incoming gateway has no attachment. It reads through a link that is valid as long as the source's
-//! attachment is, and takes over at its first write or after the source's clean detach. It leaves
-//! nothing in the cluster before that, so its end or its crash does not affect the source.
+//! An incoming gateway has no attachment. It reads through a link that is valid as long as the handover
+//! is possible, and takes over for a write of an open client, or after the source's clean detach if it has
+//! a client. It leaves nothing in the cluster before that, so its end or its crash does not affect the source.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use snapdisk_block::Completion;
-use snapdisk_format::manifest::{HandoverSource, Incarnation};
-use snapdisk_protocol::gateway::{Call, Export, HandoverRequest, Resolved};
+use snapdisk_format::manifest::Incarnation;
+use snapdisk_protocol::gateway::{
+    Call, Export, HandoverRequest, HandoverTrigger, Refusal, Resolved,
+};
+use snapdisk_runtime::Instant;
 
 use crate::context::Context;
 use crate::error::GatewayError;
@@ -16,22 +21,111 @@ use crate::error::GatewayError;
 /// Once all writes are durable, only the next export name depends on how the attachment has ended.
 const DRAINED_LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Returns the volume's owner once this gateway has the attachment. It sets no timeout.
-pub(crate) async fn take_over_attachment(
+/// Returns `true` once this gateway has the attachment, and `false` if it has detached without one.
+/// `follow_owner` serves reads until the link's attachment ends.
+pub(crate) async fn wait_for_handover<C: Completion>(
+    context: &Context<C>,
+    owner: &mut Incarnation,
+    follow_owner: for<'a> fn(&'a Context<C>, &'a mut Incarnation) -> BoxFuture<'a, GatewayError>,
+) -> Result<bool, GatewayError> {
+    let (device, gate) = (&context.device, context.device.get_handover_gate());
+    let (mut is_write_required, mut has_withdrawn_call) = (false, false);
+    loop {
+        let is_deferred = context.is_handover_deferred.load(Ordering::Relaxed);
+        let trigger = tokio::select! {
+            biased;
+            () = device.wait_until_drained() => {
+                return Ok(has_withdrawn_call && find_completed_handover(context, owner).await);
+            }
+            Some(arrival) = gate.wait_for_first_arrival(None) => {
+                HandoverTrigger::Write { arrived_at: arrival.0 }
+            }
+            () = gate.wait_for_client_presence(true), if is_deferred && !is_write_required => {
+                HandoverTrigger::Detach
+            }
+            error = follow_owner(context, owner) => match error {
+                GatewayError::AttachmentEnded if gate.has_client() && !is_write_required => {
+                    HandoverTrigger::Detach
+                }
+                GatewayError::AttachmentEnded => HandoverTrigger::Lookup,
+                error => return Err(error),
+            },
+        };
+        let result = tokio::select! {
+            biased;
+            () = wait_for_withdrawal(context, trigger) => {
+                context.runtime.mark_coverage("handover_withdrawn");
+                has_withdrawn_call = true;
+                continue;
+            }
+            result = take_over_attachment(context, owner, trigger) => result,
+        };
+        match result {
+            Ok(()) => return Ok(true),
+            Err(Refusal::HandoverDeferred) => {
+                context.runtime.mark_coverage("handover_deferred");
+                context.is_handover_deferred.store(true, Ordering::Relaxed);
+                is_write_required |= trigger == HandoverTrigger::Detach;
+            }
+            Err(refusal) => return Err(refusal.into()),
+        }
+    }
+}
+
+/// Returns once no client needs the call with `trigger`. A copy that has been sent can still apply.
+async fn wait_for_withdrawal(context: &Context<impl Completion>, trigger: HandoverTrigger) {
+    let gate = context.device.get_handover_gate();
+    tokio::select! {
+        biased;
+        () = context.device.wait_until_drained() => {}
+        () = async {
+            match trigger {
+                HandoverTrigger::Write { arrived_at } => {
+                    gate.wait_for_first_arrival(Some(Instant(arrived_at))).await;
+                }
+                HandoverTrigger::Detach => gate.wait_for_client_presence(false).await,
+                HandoverTrigger::Lookup => std::future::pending().await,
+            }
+        } => {}
+    }
+}
+
+/// Reports whether a withdrawn call has given this gateway the attachment, which it must then end.
+async fn find_completed_handover(
     context: &Context<impl Completion>,
-    source: HandoverSource,
-    owner: &Incarnation,
-) -> Result<Incarnation, GatewayError> {
+    owner: &mut Incarnation,
+) -> bool {
+    let lookup = take_over_attachment(context, owner, HandoverTrigger::Lookup);
+    context.runtime.timeout(DRAINED_LOOKUP_TIMEOUT, lookup).await == Ok(Ok(()))
+}
+
+/// Updates `owner` once this gateway has the attachment. It sets no timeout.
+async fn take_over_attachment(
+    context: &Context<impl Completion>,
+    owner: &mut Incarnation,
+    trigger: HandoverTrigger,
+) -> Result<(), Refusal> {
     let Context { cluster, config, .. } = context;
-    let Export::Volume { volume, attachment } = context.export else { return Ok(owner.clone()) };
-    let (holder, endpoint) = (config.holder.clone(), config.endpoint);
-    let call = Call::TakeOver(HandoverRequest { volume, source, attachment, holder, endpoint });
+    let (Export::Volume { volume, attachment }, Some(source)) =
+        (context.export, context.get_handover_source())
+    else {
+        return Ok(());
+    };
+    let call = Call::TakeOver(HandoverRequest {
+        volume,
+        source,
+        attachment,
+        holder: config.holder.clone(),
+        endpoint: config.endpoint,
+        trigger: Some(trigger),
+        sent_at: Duration::ZERO,
+    });
     let servers = cluster.list_servers_from(Some(&owner.address));
-    let owner = cluster.call_any_server(&servers, &call).await?;
+    *owner = cluster.call_any_server(&servers, &call).await?;
     context.set_handover_source(None);
     context.runtime.mark_coverage("gateway_took_over");
-    tracing::info!(source = %source.attachment, "took the attachment over");
-    Ok(owner)
+    tracing::info!("took the attachment over");
+    Ok(())
 }
 
 /// Returns the outcome of an attachment that a server has reported as ended. The manifest shows

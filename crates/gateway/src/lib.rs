@@ -17,6 +17,7 @@ mod device;
 mod error;
 mod gateway;
 mod handover;
+mod handover_gate;
 mod link;
 mod liveness;
 mod queue;
@@ -31,6 +32,7 @@ pub use config::{AttachmentHistory, GatewayConfig, HoldRegistry, ServerDiscovery
 pub use device::QueuedDevice;
 pub use error::{AttachmentEnd, GatewayError};
 pub use gateway::{Gateway, StartMode};
+pub use handover_gate::{GateRegistration, HandoverGate};
 pub use resume_state::{ClusterMatch, ResumeState};
 pub use statistics::GatewayStatistics;
 pub use write_ring::SharedMemory;

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -57,7 +58,9 @@ async fn try_run_link(
     };
     let call = match (*export, context.get_handover_source()) {
         (Export::Volume { volume, .. }, Some(source)) => {
-            Call::OpenIncoming { volume, source: source.attachment }
+            let detached_source =
+                context.is_handover_deferred.load(Ordering::Relaxed).then_some(source);
+            Call::OpenIncoming { volume, source: source.attachment, detached_source }
         }
         _ => Call::Open(*export),
     };

@@ -309,6 +309,11 @@ impl<C: Completion> RequestQueue<C> {
         progress: &Progress,
         applied_hash: Option<WriteHash>,
     ) -> Result<u64, GatewayError> {
+        // Only a program of format version 4 leaves such writes. The source may have replaced their data.
+        if self.is_incoming && !self.writes.is_empty() {
+            let cause = "it has unanswered writes from before the handover";
+            return Err(GatewayError::InvalidState(cause.to_owned()));
+        }
         if progress.applied < self.durable {
             return Err(GatewayError::WritesLost {
                 applied: progress.applied,
@@ -494,7 +499,7 @@ impl<C: Completion> RequestQueue<C> {
         Some((pending.query, pending.completion))
     }
 
-    /// A write that waits for the write buffer is not in the queue, but is an incomplete request.
+    /// A write that waits for the write buffer or the handover is not in the queue, but is an incomplete request.
     pub fn set_buffer_full(&mut self, has_waiter: bool) {
         self.buffer_full_since = has_waiter.then(|| self.buffer_full_since.unwrap_or(self.tick));
     }

@@ -1,6 +1,7 @@
 //! What a process needs, beside the retained writes, to continue the attachment of another.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use snapdisk_format::manifest::{HandoverSource, Incarnation};
@@ -16,8 +17,7 @@ use crate::error::GatewayError;
 /// Keeps the list of servers from growing with each resume.
 const MAX_SAVED_SERVER_COUNT: usize = 64;
 
-/// Only `servers`, `cluster_log`, `confirmed_hold` and `handover_source` change during an attachment,
-/// and older values stay valid.
+/// Only `servers` and the later fields change during an attachment, and older values stay valid.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResumeState {
     pub export: Export,
@@ -35,6 +35,9 @@ pub struct ResumeState {
     /// `Some` if the gateway may still be incoming.
     #[serde(default)]
     pub handover_source: Option<HandoverSource>,
+    /// The monotonic clock at the arrival of a kernel device's write that waits for the handover.
+    #[serde(default)]
+    pub(crate) device_write_arrival: Option<Duration>,
 }
 
 /// Whether a command names the volume and the cluster of a [`ResumeState`].
@@ -73,6 +76,7 @@ impl ResumeState {
             cluster_log: None,
             confirmed_hold: None,
             handover_source: None,
+            device_write_arrival: None,
         })
     }
 

@@ -12,7 +12,7 @@ use snapdisk_runtime::Instant;
 use crate::cluster::{RETRY_BACKOFF, take_retry_delay};
 use crate::context::Context;
 use crate::error::GatewayError;
-use crate::handover::{classify_attachment_end, take_over_attachment};
+use crate::handover::{classify_attachment_end, wait_for_handover};
 use crate::link::{self, LinkError};
 use crate::liveness::Liveness;
 
@@ -50,19 +50,14 @@ async fn serve_attachment(
     context: &Context<impl Completion + Send + 'static>,
     mut owner: Incarnation,
 ) -> Result<(), GatewayError> {
-    if let Some(source) = context.get_handover_source() {
-        tokio::select! {
-            biased;
-            () = context.device.wait_for_first_write() => {}
-            () = context.device.wait_until_drained() => return Ok(()),
-            error = follow_owner(context, &mut owner) => match error {
-                // The source's attachment has ended. The owner decides whether this one may follow.
-                GatewayError::AttachmentEnded => {}
-                error => return Err(error),
-            },
-        }
-        match take_over_attachment(context, source, &owner).await {
-            Ok(current_owner) => owner = current_owner,
+    if context.get_handover_source().is_some() {
+        match wait_for_handover(context, &mut owner, |context, owner| {
+            Box::pin(follow_owner(context, owner))
+        })
+        .await
+        {
+            Ok(true) => {}
+            Ok(false) => return Ok(()),
             Err(GatewayError::AttachmentEnded) => return classify_attachment_end(context).await,
             Err(error) => return Err(error),
         }

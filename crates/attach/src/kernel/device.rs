@@ -157,6 +157,7 @@ impl Driver {
         identity: DeviceIdentity,
         inherited_socket: Option<UnixStream>,
     ) -> Result<Device, DeviceError> {
+        gateway.restore_device_write();
         let connection = match inherited_socket {
             Some(socket) => {
                 // The previous program may have had a shorter default. The driver would then fail

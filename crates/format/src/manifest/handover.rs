@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{GatewayPosition, Manifest};
+use super::{GatewayPosition, Manifest, SectorSizeRecord};
 use crate::{AttachmentId, ExportToken, WriteSequence};
 
 /// The last write of the attachments that have most recently ended cleanly. A gateway that finds its
@@ -14,12 +14,15 @@ pub struct CleanEnds {
 }
 
 /// The attachment that an incoming gateway continues, with the values that the gateway has derived
-/// its export name and its write rules from.
+/// its export name, its write rules and its device's sector size from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HandoverSource {
     pub attachment: AttachmentId,
     pub gateway_token: Option<ExportToken>,
     pub is_single_writer: bool,
+    /// Unknown unless the gateway has a kernel device. The handover records it.
+    #[serde(default)]
+    pub sector_size: SectorSizeRecord,
 }
 
 impl HandoverSource {
@@ -31,5 +34,10 @@ impl HandoverSource {
             && latest.end_sequence == Some(applied_sequence)
             && manifest.gateway_token == self.gateway_token
             && manifest.settings.is_single_writer == self.is_single_writer
+    }
+
+    /// Reports whether `record` has the gateway's sector size, or one of the two has none.
+    pub fn accepts_sector_size(&self, record: SectorSizeRecord) -> bool {
+        self.sector_size.get_size().zip(record.get_size()).is_none_or(|(own, other)| own == other)
     }
 }

@@ -5,6 +5,7 @@
 
 mod fork;
 mod frame;
+mod handover;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use snapdisk_format::{AttachmentId, ExportToken, LogId, SnapshotId, VolumeId};
 
 pub use fork::{AttachForkRequest, Forked};
 pub use frame::{FrameReader, FrameWriter};
+pub use handover::{HandoverRequest, HandoverTrigger};
 pub use snapdisk_format::export::EndpointId;
 
 /// A server that holds its lease sends [`Event::Progress`] at least this often, unless the link is idle.
@@ -43,7 +45,13 @@ pub enum Call {
     /// [`Opened`].
     Open(Export),
     /// Like `Open`, for an incoming gateway. The link only reads, and ends with the attachment `source`.
-    OpenIncoming { volume: VolumeId, source: AttachmentId },
+    /// With `detached_source`, it lasts as long as the handover is possible after that one's detach.
+    OpenIncoming {
+        volume: VolumeId,
+        source: AttachmentId,
+        #[serde(default)]
+        detached_source: Option<HandoverSource>,
+    },
     /// Passes the attachment to an incoming gateway. Returns the owner's [`Incarnation`].
     TakeOver(HandoverRequest),
     /// Like `Open` for a snapshot, but returns [`OpenedSnapshot`]. `is_confirmed` is false for the
@@ -86,15 +94,6 @@ pub struct AttachRequest {
     /// cluster that reports [`Resolved::supports_handover`].
     #[serde(default)]
     pub is_incoming: bool,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct HandoverRequest {
-    pub volume: VolumeId,
-    pub source: HandoverSource,
-    pub attachment: AttachmentId,
-    pub holder: String,
-    pub endpoint: EndpointId,
 }
 
 /// The last attachment of a volume that a host has started. A clone of that host has the same
@@ -174,6 +173,12 @@ pub enum Refusal {
     TokenChanged,
     #[error("the attachment has ended")]
     AttachmentEnded,
+    /// Only for a [`HandoverTrigger`] other than a write.
+    #[error("the handover waits for a write")]
+    HandoverDeferred,
+    /// Only for [`HandoverTrigger::Write`].
+    #[error("the source has continued to write since the incoming gateway received its write")]
+    SourceContinued,
     /// Another server, or a later attempt, may succeed.
     #[error("{0}")]
     Unavailable(String),

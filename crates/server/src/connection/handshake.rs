@@ -196,7 +196,7 @@ impl ClientService {
         origin: &Origin,
     ) -> Result<(OpenContent, RegisteredClient), ApiError> {
         let bare_name = BareName::new(name.volume, name.snapshot)?;
-        let deadline = self.node.runtime.now() + DISCONNECT_TIMEOUT;
+        let mut deadline = self.node.runtime.now() + DISCONNECT_TIMEOUT;
         loop {
             let is_last_attempt = self.node.runtime.now() >= deadline;
             let (manifest, record) = futures::try_join!(
@@ -233,6 +233,8 @@ impl ClientService {
                 return Ok((content, client));
             }
             self.node.runtime.mark_coverage("bare_name_opened_again");
+            // The next attempt may have to wait for the end of this one's registration.
+            deadline = self.node.runtime.now() + DISCONNECT_TIMEOUT;
         }
     }
 

@@ -3,8 +3,11 @@
 use serde::{Deserialize, Serialize};
 use snapdisk_cluster::{Cluster, Node, OwnerError, VolumeRequest};
 use snapdisk_format::manifest::Incarnation;
-use snapdisk_protocol::gateway::{AttachRequest, Attached, HandoverRequest, Refusal};
-use snapdisk_volume::volume::{Reply, Volume, VolumeError};
+use snapdisk_protocol::gateway::{
+    AttachRequest, Attached, HandoverRequest, HandoverTrigger, Refusal,
+};
+use snapdisk_runtime::Instant;
+use snapdisk_volume::volume::{HandoverCondition, Reply, Volume, VolumeError};
 
 /// Returns the answer to an incoming `request`, or `None` if the volume has no attachment of another
 /// running gateway. It changes nothing, so a cancelled migration needs no cleanup.
@@ -43,10 +46,22 @@ impl VolumeRequest for HandOverAttachment {
         cluster: &Cluster,
         volume: &Volume,
     ) -> Result<Self::Response, OwnerError> {
-        let HandoverRequest { source, attachment, holder, endpoint, .. } = self.0;
-        match volume.hand_over_attachment(source, attachment, holder, endpoint).await {
+        let HandoverRequest { source, attachment, holder, endpoint, trigger, sent_at, .. } = self.0;
+        let condition = match trigger {
+            None => HandoverCondition::Always,
+            Some(HandoverTrigger::Write { arrived_at }) => {
+                let age = sent_at.saturating_sub(arrived_at);
+                let now = cluster.node.runtime.now();
+                HandoverCondition::SourceIdleSince(Instant(now.0.saturating_sub(age)))
+            }
+            Some(HandoverTrigger::Detach) => HandoverCondition::SoleIncomingGateway,
+            Some(HandoverTrigger::Lookup) => HandoverCondition::Never,
+        };
+        match volume.hand_over_attachment(source, attachment, holder, endpoint, condition).await {
             Ok(()) => Ok(Ok(cluster.node.get_latest_engine().get_incarnation().clone())),
             Err(VolumeError::AttachmentEnded) => Ok(Err(Refusal::AttachmentEnded)),
+            Err(VolumeError::HandoverDeferred) => Ok(Err(Refusal::HandoverDeferred)),
+            Err(VolumeError::SourceContinued) => Ok(Err(Refusal::SourceContinued)),
             Err(error) => Err(error.into()),
         }
     }

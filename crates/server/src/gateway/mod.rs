@@ -226,8 +226,8 @@ impl GatewayService {
             Call::Open(ExportId::Volume { volume, attachment }) => {
                 self.open_volume(volume, SessionKind::Gateway { attachment }).await?
             }
-            Call::OpenIncoming { volume, source } => {
-                self.open_volume(volume, SessionKind::Incoming { source }).await?
+            Call::OpenIncoming { volume, source, detached_source } => {
+                self.open_volume(volume, SessionKind::Incoming { source, detached_source }).await?
             }
             Call::Open(ExportId::Snapshot { volume, snapshot }) => {
                 let (reader, task) = open_leased_snapshot(&self.node, volume, snapshot).await?;

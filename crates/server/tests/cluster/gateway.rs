@@ -3,6 +3,7 @@
 mod clones;
 pub mod forks;
 mod handover;
+mod handover_triggers;
 mod idle_links;
 mod long_outage;
 mod sector_size;

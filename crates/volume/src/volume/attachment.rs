@@ -74,7 +74,7 @@ impl Volume {
         expected_token: ExportToken,
         displacement: impl Into<Displacement>,
     ) -> Result<(), VolumeError> {
-        let displacement = displacement.into();
+        let (displacement, runtime) = (displacement.into(), self.0.context.runtime.clone());
         let check = move |state: &State| {
             let force = displacement.is_permitted(state);
             match &state.get_manifest().attachment {
@@ -83,6 +83,9 @@ impl Volume {
                 }
                 _ if state.get_manifest().token != expected_token => {
                     Err(VolumeError::TokenMismatch)
+                }
+                _ if state.get_reservation_end(runtime.now()).is_some() && !force => {
+                    Err(VolumeError::HandoverExpected)
                 }
                 _ if state.has_plain_writer() && !force => Err(VolumeError::InUse),
                 _ => check_not_refused(state, RequestId(id.0)),

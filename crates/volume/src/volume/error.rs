@@ -30,6 +30,16 @@ pub enum VolumeError {
     AlreadyRefused,
     #[error("the volume's gateway has yet to replay its writes after a failover")]
     ReplayPending,
+    #[error("the handover waits for a write")]
+    HandoverDeferred,
+    #[error("the source has continued to write since the incoming gateway received its write")]
+    SourceContinued,
+    #[error(
+        "saving the source's writes took so long that the call for the handover may be obsolete"
+    )]
+    HandoverTimeout,
+    #[error("the volume's gateway has just detached, and an incoming gateway may take over")]
+    HandoverExpected,
     #[error("offset {offset} and length {length} exceed the volume's size of {size_bytes} bytes")]
     OutOfRange { offset: u64, length: u64, size_bytes: u64 },
     #[error("expected gateway write {expected}, received {received:?}")]

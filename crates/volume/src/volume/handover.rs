@@ -9,13 +9,43 @@ use std::time::Duration;
 use snapdisk_format::export::EndpointId;
 use snapdisk_format::manifest::{Attachment, GatewayPosition, HandoverSource, Manifest};
 use snapdisk_format::{AttachmentId, ExportToken};
+use snapdisk_runtime::Instant;
 
 use super::attachment::update_latest_attachment;
 use super::state::State;
-use super::{GatewayEndpoint, Volume, VolumeError};
+use super::{GatewayEndpoint, Reply, Volume, VolumeError};
 
-/// Below a gateway's `call_timeout`, so that its repeated calls do not accumulate.
-const REPLAY_TIMEOUT: Duration = Duration::from_secs(5);
+/// Below a gateway's `call_timeout`, so that its repeated calls do not accumulate. A forwarded call
+/// outlives its caller, which may have withdrawn it meanwhile.
+const PREPARATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// A write that the source sent before the incoming gateway's write can arrive this much after it.
+const SOURCE_WRITE_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HandoverCondition {
+    Always,
+    /// The source has not resumed its writes since the incoming gateway's write, which arrived at this time.
+    SourceIdleSince(Instant),
+    /// The source has detached, and no second incoming gateway was connected at that time.
+    SoleIncomingGateway,
+    Never,
+}
+
+impl HandoverCondition {
+    fn check_state(self, state: &State) -> Result<(), VolumeError> {
+        match self {
+            Self::Always => Ok(()),
+            Self::SourceIdleSince(time) => match state.get_write_resumption() {
+                Some(resumed_at) if resumed_at > time + SOURCE_WRITE_DELAY => {
+                    Err(VolumeError::SourceContinued)
+                }
+                _ => Ok(()),
+            },
+            Self::SoleIncomingGateway if state.is_detach_uncontended() => Ok(()),
+            Self::SoleIncomingGateway | Self::Never => Err(VolumeError::HandoverDeferred),
+        }
+    }
+}
 
 impl Volume {
     /// Replaces the attachment `source` by `id`, and succeeds without an effect if that is the current
@@ -26,11 +56,19 @@ impl Volume {
         id: AttachmentId,
         holder: String,
         endpoint: EndpointId,
+        condition: HandoverCondition,
     ) -> Result<(), VolumeError> {
-        self.save_source_writes(source.attachment).await?;
+        if self.get_manifest().find_attachment(source.attachment).is_some() {
+            let save = self.save_source_writes(source.attachment);
+            let result = self.0.context.runtime.timeout(PREPARATION_TIMEOUT, save).await;
+            result.unwrap_or(Err(VolumeError::HandoverTimeout))?;
+        }
         let check = move |state: &State| {
             let manifest = state.get_manifest();
             match manifest.find_attachment(source.attachment) {
+                _ if !source.accepts_sector_size(manifest.sector_size) => {
+                    Err(VolumeError::AttachmentEnded)
+                }
                 Some(_) if state.is_replay_pending() => Err(VolumeError::ReplayPending),
                 Some(_) => Ok(()),
                 None if source
@@ -39,7 +77,8 @@ impl Volume {
                     Ok(())
                 }
                 None => Err(VolumeError::AttachmentEnded),
-            }
+            }?;
+            condition.check_state(state)
         };
         self.run_serialized(async move |volume| {
             if volume.get_manifest().find_attachment(id).is_some() {
@@ -50,6 +89,9 @@ impl Volume {
                 if manifest.attachment.is_some() {
                     manifest.clean_ends.last_handover =
                         state.read(State::get_applied_position).gateway;
+                }
+                if source.sector_size.is_requested() || manifest.sector_size.get_size().is_none() {
+                    manifest.sector_size = source.sector_size;
                 }
                 let position =
                     GatewayPosition { attachment: id, write_number: 0, write_hash: None };
@@ -87,20 +129,20 @@ impl Volume {
     }
 
     /// Waits for the replay of `source`, and then until the writes that it has sent so far are durable.
+    /// It also waits for the end of a store outage, since a CAS cannot be withdrawn once it is sent.
     async fn save_source_writes(&self, source: AttachmentId) -> Result<(), VolumeError> {
-        let (runtime, state) = (&self.0.context.runtime, &self.0.state);
+        let state = &self.0.state;
         let is_ready = |state: &State| {
             state.check_not_ended().is_err()
                 || !state.is_replay_pending()
                 || state.get_manifest().find_attachment(source).is_none()
         };
-        let replay = state.read_when(|state| is_ready(state).then_some(()));
-        runtime.timeout(REPLAY_TIMEOUT, replay).await.ok();
+        state.read_when(|state| is_ready(state).then_some(())).await;
         let flush =
             |state: &mut State| state.check_not_ended().map(|()| state.flush_applied_writes());
         let sequence = state.update(flush)?;
-        state.wait_until_durable(sequence).await;
-        Ok(())
+        let round_trip = self.confirm_reply(Reply::ManifestLookup, ());
+        futures::join!(state.wait_until_durable(sequence), round_trip).1
     }
 }
 

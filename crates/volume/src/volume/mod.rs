@@ -42,6 +42,7 @@ pub use self::attachment::{DetachKind, Displacement, GatewayEndpoint};
 pub use self::checkpoint::{ReleaseKind, UpdateKind};
 use self::commit_times::CommitTimes;
 pub use self::error::VolumeError;
+pub use self::handover::HandoverCondition;
 pub(crate) use self::registry::VolumeRegistry;
 pub use self::replies::Reply;
 pub use self::session::{GatewayProgress, Session, SessionKind};

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::try_join;
-use snapdisk_format::manifest::{ClientConnection, GatewayPosition, IoLimits, WriteHash};
+use snapdisk_format::manifest::{
+    ClientConnection, GatewayPosition, HandoverSource, IoLimits, WriteHash,
+};
 use snapdisk_format::{AttachmentId, ExportToken, WriteSequence};
 
 use super::checkpoint::keep_manifest;
@@ -17,8 +19,9 @@ pub enum SessionKind {
     Plain { token: Option<ExportToken> },
     /// It ends with the attachment, and when the attachment's next session opens.
     Gateway { attachment: AttachmentId },
-    /// An incoming gateway, which only reads. It ends with the attachment `source`.
-    Incoming { source: AttachmentId },
+    /// An incoming gateway, which only reads. It ends with the attachment `source` or, with
+    /// `detached_source`, once another client has followed that one's detach.
+    Incoming { source: AttachmentId, detached_source: Option<HandoverSource> },
 }
 
 /// The numbers of a gateway's last applied and last durable write.
@@ -65,7 +68,15 @@ impl SessionKind {
             Self::Gateway { attachment } if current_attachment != Some(attachment) => {
                 Err(VolumeError::AttachmentEnded)
             }
-            Self::Incoming { source } if current_attachment != Some(source) => {
+            Self::Incoming { detached_source: Some(source), .. }
+                if source.is_detached_from(
+                    state.get_manifest(),
+                    state.get_applied_position().sequence,
+                ) =>
+            {
+                Ok(())
+            }
+            Self::Incoming { source, .. } if current_attachment != Some(source) => {
                 Err(VolumeError::AttachmentEnded)
             }
             _ => Ok(()),
@@ -120,8 +131,17 @@ impl Volume {
             }
             Ok(session)
         };
-        let result =
-            self.0.state.update_when(|state| state.check_serving().map(|_| open(state))).await;
+        let runtime = &self.0.context.runtime;
+        let try_open = |state: &mut State| match state.get_reservation_end(runtime.now()) {
+            Some(end) if matches!(kind, SessionKind::Plain { .. }) => Err(end),
+            _ => Ok(open(state)),
+        };
+        let result = loop {
+            match self.0.state.update_when(|it| it.check_serving().map(|_| try_open(it))).await {
+                Ok(result) => break result,
+                Err(reservation_end) => runtime.sleep_until(reservation_end).await,
+            }
+        };
         if result.is_ok()
             && !kind.is_gateway()
             && is_write_back
@@ -282,6 +302,12 @@ impl Session {
     pub fn record_gateway_contact(&self) {
         let now = self.volume.0.context.runtime.now();
         self.update_as_gateway(|state| state.record_gateway_contact(now));
+    }
+
+    /// Records that the gateway has just sent a new write after an idle period.
+    pub fn record_write_resumption(&self) {
+        let now = self.volume.0.context.runtime.now();
+        self.update_as_gateway(|state| state.record_write_resumption(now));
     }
 
     /// Does nothing for an incoming gateway, whose messages say nothing about the attachment.

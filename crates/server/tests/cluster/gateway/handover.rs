@@ -18,16 +18,16 @@ use crate::harness::{
 
 const MAX_STALL: Duration = Duration::from_millis(300);
 
-struct Host {
+pub(super) struct Host {
     name: &'static str,
-    process: Process,
-    gateway: NbdGateway,
-    client: Client,
+    pub process: Process,
+    pub gateway: NbdGateway,
+    pub client: Client,
     memory: TestMemory,
 }
 
 impl Host {
-    async fn attach_source(cluster: &Cluster) -> Self {
+    pub async fn attach_source(cluster: &Cluster) -> Self {
         cluster.create_volume("v0").await;
         cluster.move_volume("v0", 0, 0).await;
         let source = Self::attach_incoming(cluster, "source").await;
@@ -36,7 +36,7 @@ impl Host {
     }
 
     /// The first one finds no attachment, and so attaches at once.
-    async fn attach_incoming(cluster: &Cluster, name: &'static str) -> Self {
+    pub async fn attach_incoming(cluster: &Cluster, name: &'static str) -> Self {
         let memory = TestMemory::default();
         let mode = StartMode::Resumable(Box::new(memory.clone()));
         Self::start_gateway(cluster, name, mode, memory).await.unwrap()
@@ -62,28 +62,32 @@ impl Host {
     }
 
     /// Stops this process for good, and continues its state on the host `name`.
-    async fn resume_as(&self, cluster: &Cluster, name: &'static str) -> Result<Self, GatewayError> {
+    pub async fn resume_as(
+        &self,
+        cluster: &Cluster,
+        name: &'static str,
+    ) -> Result<Self, GatewayError> {
         self.process.pause();
         let memory = self.memory.copy_content();
         let mode = StartMode::Resume(self.gateway.get_resume_state(), Box::new(memory.clone()));
         Self::start_gateway(cluster, name, mode, memory).await
     }
 
-    async fn write_block(&self, index: u64, value: u64) {
+    pub async fn write_block(&self, index: u64, value: u64) {
         self.client.write(index * u64::from(BLOCK_BYTES), create_block(value)).await.unwrap();
     }
 
-    async fn expect_block(&self, index: u64, value: u64) {
+    pub async fn expect_block(&self, index: u64, value: u64) {
         let block = self.client.read(index * u64::from(BLOCK_BYTES), BLOCK_BYTES).await.unwrap();
         assert!(block == create_block(value), "{}: block {index} is not {value}", self.name);
     }
 }
 
-fn disable_write_back(config: &mut ServerConfig) {
+pub(super) fn disable_write_back(config: &mut ServerConfig) {
     config.engine.write_back_delay = Duration::from_secs(3600);
 }
 
-async fn get_holder(cluster: &Cluster) -> Option<String> {
+pub(super) async fn get_holder(cluster: &Cluster) -> Option<String> {
     Some(cluster.read_manifest("v0").await.attachment?.holder)
 }
 

@@ -44,12 +44,13 @@ impl Round<'_> {
             let read = expect_first_block(&incoming.client, NEW_VALUE);
             self.run_before_replay(name, &source, read).await?;
         }
-        match random.draw_index(7) {
+        match random.draw_index(8) {
             0 => self.cancel_migration(name, source, incoming).await,
             1 => self.detach_source(name, source, incoming).await,
             2 => self.end_source_uncleanly(name, source, incoming).await,
             3 => self.write_during_failover(name, source, incoming).await,
             4 => self.write_before_replay(name, source, incoming).await,
+            5 => self.abandon_first_write(source, incoming).await,
             _ => self.write_on_both_hosts(name, source, incoming).await,
         }
     }
@@ -94,6 +95,26 @@ impl Round<'_> {
         assert_eq!(handover, None, "an incoming gateway of {name} took over without a write");
         source.client.write(0, create_block(OLD_VALUE)).await.ok()?;
         expect_first_block(&source.client, OLD_VALUE).await
+    }
+
+    /// The destination's client abandons a write, the source continues, and a second migration succeeds.
+    async fn abandon_first_write(&self, source: Host<'_>, incoming: Host<'_>) -> Option<()> {
+        let Host { gateway, client, .. } = incoming;
+        let is_paused = self.workload.random.draw_bool(0.5);
+        if is_paused {
+            gateway.process.pause();
+        }
+        drop(client.write(0, create_block(NEW_VALUE)));
+        self.cluster.runtime.sleep(DELIVERY_DELAY).await;
+        drop(client);
+        self.workload.wait_for_close_delivery().await;
+        source.client.write(0, create_block(OLD_VALUE)).await.ok()?;
+        if is_paused {
+            gateway.process.resume();
+        }
+        let client = gateway.connect_client().await?;
+        client.write(INCOMING_OFFSET, create_block(NEW_VALUE)).await.ok()?;
+        expect_first_block(&client, OLD_VALUE).await
     }
 
     /// The incoming gateway follows the source's detach, unless another client has come between them.

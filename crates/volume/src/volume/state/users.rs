@@ -1,12 +1,16 @@
 //! The sessions and compactions that use a volume.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use snapdisk_format::AttachmentId;
 use snapdisk_runtime::Instant;
 
 use super::State;
 use crate::volume::error::VolumeError;
+
+/// After a clean detach, other clients wait this long for a connected incoming gateway to take over.
+const HANDOVER_RESERVATION: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
 pub(super) struct Users {
@@ -29,6 +33,10 @@ pub(super) struct Users {
     gateway_size_bytes: u64,
     /// The last message of the current attachment's gateway in this epoch.
     last_gateway_contact: Option<Instant>,
+    /// The last write of the current or latest attachment's gateway that followed an idle period.
+    write_resumption: Option<Instant>,
+    /// The time of the last change of the attachment in this epoch, and `incoming_count` at that time.
+    attachment_change: Option<(Instant, usize)>,
 }
 
 /// It keeps the server's end of a connection open.
@@ -60,6 +68,7 @@ impl Users {
         self.host_probe = None;
         self.last_gateway_contact = None;
         self.gateway_size_bytes = 0;
+        self.attachment_change = Some((now, self.incoming_count));
     }
 
     pub fn is_consistent(&self) -> bool {
@@ -122,6 +131,29 @@ impl State {
     /// Reports whether a connected incoming gateway could take over without the source.
     pub fn is_handover_possible(&self) -> bool {
         self.users.incoming_count > 0 && !self.is_replay_pending
+    }
+
+    pub fn get_write_resumption(&self) -> Option<Instant> {
+        self.users.write_resumption
+    }
+
+    pub fn record_write_resumption(&mut self, now: Instant) {
+        self.users.write_resumption = Some(now);
+    }
+
+    /// Reports whether this owner has seen the attachment end beside at most one incoming gateway.
+    pub fn is_detach_uncontended(&self) -> bool {
+        self.manifest.attachment.is_none()
+            && self.users.attachment_change.is_some_and(|(_, incoming_count)| incoming_count <= 1)
+    }
+
+    /// Returns the time until which no other client may take the volume, unless that has passed.
+    pub fn get_reservation_end(&self, now: Instant) -> Option<Instant> {
+        let (changed_at, incoming_count) = self.users.attachment_change?;
+        let latest = self.manifest.latest_attachment.as_ref()?;
+        let is_detached = self.manifest.clean_ends.last_detach?.attachment == latest.id;
+        Some(changed_at + HANDOVER_RESERVATION)
+            .filter(|end| is_detached && incoming_count > 0 && now < *end)
     }
 
     /// Returns when the last session ended or the epoch started, or `None` while in use.

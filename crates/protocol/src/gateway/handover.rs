@@ -1,0 +1,35 @@
+//! The call of an incoming gateway that takes the attachment over.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use snapdisk_format::manifest::HandoverSource;
+use snapdisk_format::{AttachmentId, VolumeId};
+
+use super::EndpointId;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HandoverRequest {
+    pub volume: VolumeId,
+    pub source: HandoverSource,
+    pub attachment: AttachmentId,
+    pub holder: String,
+    pub endpoint: EndpointId,
+    /// A gateway of format version 4 omits it, and such a server drops it. The handover then has no
+    /// further condition, and the refusals for one are never sent.
+    #[serde(default)]
+    pub trigger: Option<HandoverTrigger>,
+    /// The gateway's monotonic clock when it sent this copy of the call.
+    #[serde(default)]
+    pub sent_at: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HandoverTrigger {
+    /// A write has waited since this reading of the gateway's monotonic clock.
+    Write { arrived_at: Duration },
+    /// The source's attachment has ended, and the gateway has a client.
+    Detach,
+    /// The call has no effect. It shows whether the handover has taken place, or is still possible.
+    Lookup,
+}

@@ -1,0 +1,261 @@
+//! An incoming gateway changes nothing until a client needs the handover.
+
+use snapdisk_api::{RequestId, UpdateVolumeRequest};
+use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway};
+use snapdisk_emulator::FaultConfig;
+use snapdisk_format::manifest::SectorSizeRecord::{Detected4096, Requested512, Requested4096};
+use snapdisk_nbd::Client;
+use snapdisk_server::Server;
+
+use super::handover::{Host, get_holder};
+use crate::harness::{Cluster, create_block, run_cluster};
+
+const ABANDONED_VALUE: u64 = 9;
+
+fn set_host_blocked(cluster: &Cluster, host: &str, is_blocked: bool) {
+    for node in &cluster.nodes {
+        cluster.network.set_route_blocked(host, &node.name, is_blocked);
+    }
+}
+
+fn set_store_available(cluster: &Cluster, is_available: bool) {
+    for node in &cluster.nodes {
+        node.set_store_faults(FaultConfig { is_unavailable: !is_available, ..Default::default() });
+    }
+}
+
+async fn connect_client(cluster: &Cluster, host: &str) -> Client {
+    let connection = cluster.network.get_host_network(host).connect(host).await.unwrap();
+    Client::connect(&cluster.runtime, connection, "v0").await.unwrap()
+}
+
+/// Writes block 0 through a new connection to `host`, and closes that without a reply.
+async fn abandon_write(cluster: &Cluster, host: &str, wait_seconds: f64) {
+    let client = connect_client(cluster, host).await;
+    tokio::select! {
+        biased;
+        result = client.write(0, create_block(ABANDONED_VALUE)) => panic!("reply: {result:?}"),
+        () = cluster.sleep(wait_seconds) => {}
+    }
+}
+
+async fn attach_other_host(cluster: &Cluster) -> Result<NbdGateway, GatewayError> {
+    let config = GatewayConfig::new("v0", vec![cluster.nodes[0].name.clone()], "other");
+    let network = cluster.network.get_host_network("other");
+    NbdGateway::attach(cluster.runtime.clone(), network, config).await
+}
+
+#[test]
+fn abandoned_write_starts_no_handover_after_a_partition() {
+    for is_killed in [false, true] {
+        run_cluster(3, async |cluster| {
+            let source = Host::attach_source(cluster).await;
+            let mut incoming = Host::attach_incoming(cluster, "incoming").await;
+            set_host_blocked(cluster, "incoming", true);
+            abandon_write(cluster, "incoming", 2.0).await;
+            source.write_block(0, 2).await;
+            source.client.flush().await.unwrap();
+            if is_killed {
+                incoming = incoming.resume_as(cluster, "resumed").await.unwrap();
+            } else {
+                set_host_blocked(cluster, "incoming", false);
+            }
+            cluster.sleep(30.0).await;
+            assert_eq!(get_holder(cluster).await.unwrap(), "source");
+            source.write_block(1, 3).await;
+
+            // The next migration can use the same gateway.
+            incoming.write_block(1, 4).await;
+            incoming.expect_block(0, 2).await;
+        });
+    }
+}
+
+#[test]
+fn write_is_dropped_if_its_connection_closes_during_the_handover() {
+    for is_resumed in [false, true] {
+        run_cluster(3, async |cluster| {
+            let source = Host::attach_source(cluster).await;
+            let mut incoming = Host::attach_incoming(cluster, "incoming").await;
+            source.client.flush().await.unwrap();
+            // The close falls into the round trip of the handover's CAS.
+            abandon_write(cluster, "incoming", 0.08).await;
+            if is_resumed {
+                incoming.process.pause();
+            }
+            assert_eq!(source.gateway.wait_until_failed().await, GatewayError::HandedOver);
+            if is_resumed {
+                incoming = incoming.resume_as(cluster, "resumed").await.unwrap();
+            }
+            cluster.sleep(5.0).await;
+            incoming.expect_block(0, 1).await;
+            incoming.gateway.detach().await.unwrap();
+            assert_eq!(get_holder(cluster).await, None);
+        });
+    }
+}
+
+#[test]
+fn unread_write_of_a_closed_connection_does_not_follow_the_handover() {
+    run_cluster(3, async |cluster| {
+        let source = Host::attach_source(cluster).await;
+        let incoming = Host::attach_incoming(cluster, "incoming").await;
+        let client = connect_client(cluster, "incoming").await;
+        incoming.process.pause();
+        drop(client.write(0, create_block(ABANDONED_VALUE)));
+        cluster.sleep(1.0).await;
+        drop(client);
+        source.write_block(0, 2).await;
+        source.gateway.detach().await.unwrap();
+        incoming.process.resume();
+        cluster.sleep(5.0).await;
+        incoming.expect_block(0, 2).await;
+    });
+}
+
+#[test]
+fn source_survives_a_migration_that_is_cancelled_in_a_store_outage() {
+    run_cluster(3, async |cluster| {
+        let source = Host::attach_source(cluster).await;
+        let _incoming = Host::attach_incoming(cluster, "incoming").await;
+        source.client.flush().await.unwrap();
+        set_store_available(cluster, false);
+        abandon_write(cluster, "incoming", 10.0).await;
+        cluster.sleep(10.0).await;
+        set_store_available(cluster, true);
+        cluster.sleep(30.0).await;
+        source.write_block(0, 2).await;
+        assert_eq!(get_holder(cluster).await.unwrap(), "source");
+    });
+}
+
+/// A kernel device never withdraws a write either.
+#[test]
+fn waiting_write_does_not_take_the_volume_from_a_continued_source() {
+    for is_continued in [false, true] {
+        run_cluster(3, async |cluster| {
+            let source = Host::attach_source(cluster).await;
+            let incoming = Host::attach_incoming(cluster, "incoming").await;
+            set_host_blocked(cluster, "incoming", true);
+            let end_partition = async {
+                cluster.sleep(15.0).await;
+                if is_continued {
+                    source.write_block(0, 2).await;
+                }
+                set_host_blocked(cluster, "incoming", false);
+            };
+            let write = incoming.client.write(0, create_block(3));
+            assert_eq!(futures::join!(write, end_partition).0.is_err(), is_continued);
+            if is_continued {
+                let error = incoming.gateway.wait_until_failed().await;
+                assert_eq!(error, GatewayError::SourceContinued);
+                source.expect_block(0, 2).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn gateway_without_a_client_does_not_follow_the_detach() {
+    run_cluster(3, async |cluster| {
+        let source = Host::attach_source(cluster).await;
+        let Host { client, process: _process, gateway, .. } =
+            Host::attach_incoming(cluster, "incoming").await;
+        drop(client);
+        source.gateway.detach().await.unwrap();
+        cluster.sleep(30.0).await;
+        assert_eq!(get_holder(cluster).await, None);
+
+        let _client = connect_client(cluster, "incoming").await;
+        cluster.wait_until(async || get_holder(cluster).await.is_some()).await;
+        gateway.detach().await.unwrap();
+    });
+}
+
+#[test]
+fn only_a_write_selects_one_of_several_gateways_after_the_detach() {
+    run_cluster(3, async |cluster| {
+        let source = Host::attach_source(cluster).await;
+        let unused = Host::attach_incoming(cluster, "unused").await;
+        let incoming = Host::attach_incoming(cluster, "incoming").await;
+        source.gateway.detach().await.unwrap();
+        cluster.sleep(30.0).await;
+        cluster.kill_node(0);
+        incoming.expect_block(0, 1).await;
+        assert_eq!(get_holder(cluster).await, None);
+        incoming.write_block(0, 2).await;
+        assert_eq!(unused.gateway.wait_until_failed().await, GatewayError::AttachmentEnded);
+    });
+}
+
+#[test]
+fn deferred_gateway_reads_no_write_of_another_client() {
+    run_cluster(3, async |cluster| {
+        let source = Host::attach_source(cluster).await;
+        let _unused = Host::attach_incoming(cluster, "unused").await;
+        let incoming = Host::attach_incoming(cluster, "incoming").await;
+        source.gateway.detach().await.unwrap();
+        cluster.sleep(10.0).await;
+        cluster.write_block("v0", 0, 2).await;
+        assert!(incoming.client.read(0, 1).await.is_err());
+    });
+}
+
+#[test]
+fn other_clients_do_not_overtake_the_handover_after_a_detach() {
+    for is_plain_client in [false, true] {
+        run_cluster(3, async |cluster| {
+            let source = Host::attach_source(cluster).await;
+            let incoming = Host::attach_incoming(cluster, "incoming").await;
+            incoming.process.pause();
+            source.gateway.detach().await.unwrap();
+            let take_volume = async {
+                if !is_plain_client {
+                    return attach_other_host(cluster).await.is_ok();
+                }
+                cluster.connect(0, "v0").await.write(0, create_block(2)).await.is_ok()
+            };
+            let resume_gateway = async {
+                cluster.sleep(1.5).await;
+                incoming.process.resume();
+            };
+            assert!(!futures::join!(take_volume, resume_gateway).0);
+            incoming.expect_block(0, 1).await;
+        });
+    }
+}
+
+#[test]
+fn sector_size_changes_only_at_the_handover() {
+    run_cluster(3, async |cluster| {
+        cluster.create_volume("v0").await;
+        let source = Host::attach_incoming(cluster, "source").await;
+        source.gateway.record_sector_size(Detected4096).await.unwrap();
+        let incoming = Host::attach_incoming(cluster, "incoming").await;
+        assert!(incoming.gateway.record_sector_size(Requested512).await.is_err());
+        incoming.gateway.record_sector_size(Requested4096).await.unwrap();
+        assert_eq!(cluster.read_manifest("v0").await.sector_size, Detected4096);
+        incoming.write_block(0, 1).await;
+        assert_eq!(cluster.read_manifest("v0").await.sector_size, Requested4096);
+    });
+}
+
+#[test]
+fn changed_sector_size_prevents_the_handover() {
+    run_cluster(3, async |cluster| {
+        let source = Host::attach_source(cluster).await;
+        let incoming = Host::attach_incoming(cluster, "incoming").await;
+        incoming.gateway.record_sector_size(Detected4096).await.unwrap();
+        incoming.process.pause();
+        source.gateway.detach().await.unwrap();
+        let set_sector_size = async |server: Server| {
+            let request =
+                UpdateVolumeRequest { sector_size_bytes: Some(512), ..Default::default() };
+            server.volumes.update_volume(RequestId(1), "v0", request).await
+        };
+        cluster.nodes[0].call(set_sector_size).await.unwrap();
+        incoming.process.resume();
+        assert!(incoming.client.write(0, create_block(2)).await.is_err());
+        assert_eq!(get_holder(cluster).await, None);
+    });
+}
