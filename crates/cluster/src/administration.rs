@@ -47,8 +47,7 @@ impl VolumeRequest for DetachVolume {
     type Response = ();
 
     async fn execute(self, _: &Arc<Node>, volume: &Volume) -> Result<(), OwnerError> {
-        let manifest = volume.get_manifest();
-        let Some(attachment) = manifest.find_attachment(self.attachment) else { return Ok(()) };
+        // Only `detach` can tell that the attachment has ended: this server may be a replaced owner.
         let displacement = match self.is_forced {
             true => Displacement::Any,
             false => (volume.confirm_gateway_absence(self.attachment, false).await?)
@@ -58,6 +57,10 @@ impl VolumeRequest for DetachVolume {
         match volume.detach(kind).await {
             Err(VolumeError::AttachmentEnded) => Ok(()),
             Err(VolumeError::InUse) => {
+                let manifest = volume.get_manifest();
+                let Some(attachment) = manifest.find_attachment(self.attachment) else {
+                    return Ok(());
+                };
                 let message = format!(
                     "volume {} is attached by {}; stop that gateway, or use --force and lose its \
                      unsent writes",

@@ -36,6 +36,8 @@ struct Holds {
     latest: Option<LinkHold>,
     /// The holds of this process that may exist in the store, oldest first.
     unreleased: Vec<LinkHold>,
+    /// The server that has reported the end of the snapshot to a call with `current`.
+    refusing_server: Option<Incarnation>,
 }
 
 pub(crate) struct HoldState {
@@ -59,8 +61,13 @@ impl HoldState {
         if let Some(registry) = config.hold_registry.as_ref().filter(|_| !is_resumed) {
             registry.add_hold(current);
         }
-        let holds =
-            Holds { current, is_confirmed: is_resumed, latest: None, unreleased: Vec::new() };
+        let holds = Holds {
+            current,
+            is_confirmed: is_resumed,
+            latest: None,
+            unreleased: Vec::new(),
+            refusing_server: None,
+        };
         Some(Self { runtime: runtime.clone(), holds: Watch::new(holds) })
     }
 
@@ -83,7 +90,11 @@ impl HoldState {
     ) -> Result<Option<(Opened, Connection)>, Refusal> {
         let (hold, is_confirmed) = self.holds.update(|holds| (holds.current, holds.is_confirmed));
         let call = Call::OpenSnapshot { hold, holder: config.holder.clone(), is_confirmed };
-        let link = cluster.call_server_if_supported(server, &call).await?;
+        let result = cluster.call_server_if_supported(server, &call).await;
+        if matches!(result, Err(Refusal::AttachmentEnded)) {
+            self.holds.lock().refusing_server = Some(server.clone());
+        }
+        let link = result?;
         let Some((OpenedSnapshot { opened, hold }, connection)) = link else { return Ok(None) };
         let latest = LinkHold { hold, server_address: server.address.clone() };
         self.holds.update(|holds| {
@@ -114,6 +125,16 @@ impl HoldState {
         // Otherwise the PUT of a cancelled call could follow the release.
         self.store_hold(cluster, config, &newest).await;
         self.release_holds(cluster, config, None).await;
+    }
+
+    /// Deletes the hold of a refused call. Only this gateway knows that no other attempt of that call
+    /// has succeeded. Call it after the end of the last link.
+    pub async fn discard_refused_hold(&self, cluster: &Cluster, config: &GatewayConfig) {
+        let (hold, server) = self.holds.update(|it| (it.current, it.refusing_server.take()));
+        let Some(server) = server else { return };
+        let result =
+            cluster.call_server_if_supported::<()>(&server, &Call::DiscardHold(hold)).await;
+        forget_released_hold(config, hold, result.map(drop));
     }
 
     /// Makes `link` the current hold. Returns false if the cluster refuses it.
@@ -165,7 +186,11 @@ async fn release_hold(
     server_address: Option<&str>,
 ) {
     let (servers, call) = (cluster.list_servers_from(server_address), Call::ReleaseHold(hold));
-    match (cluster.call_any_server(&servers, &call).await, &config.hold_registry) {
+    forget_released_hold(config, hold, cluster.call_any_server(&servers, &call).await);
+}
+
+fn forget_released_hold(config: &GatewayConfig, hold: SnapshotHold, result: Result<(), Refusal>) {
+    match (result, &config.hold_registry) {
         (Ok(()), Some(registry)) => registry.remove_hold(hold),
         (Ok(()), None) => {}
         (Err(error), _) => tracing::warn!(?hold, %error, "cannot release the hold of a snapshot"),

@@ -33,8 +33,13 @@ pub(crate) async fn supervise_links(
         () = context.device.wait_for_stall() => Err(context.create_stall_error()),
         () = wait_for_snapshot_detach(&context) => Ok(()),
     };
-    if let (Ok(()), Some(hold)) = (&outcome, &context.hold) {
-        let release = hold.release_all_holds(&context.cluster, &context.config);
+    if let Some(hold) = &context.hold {
+        let release = async {
+            match outcome {
+                Ok(()) => hold.release_all_holds(&context.cluster, &context.config).await,
+                Err(_) => hold.discard_refused_hold(&context.cluster, &context.config).await,
+            }
+        };
         if context.runtime.timeout(HOLD_RELEASE_TIMEOUT, release).await.is_err() {
             tracing::warn!(
                 "no server released the hold of {} within {HOLD_RELEASE_TIMEOUT:?}; `snapdisk \

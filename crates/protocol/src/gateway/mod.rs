@@ -69,6 +69,9 @@ pub enum Call {
     /// Creates a volume as a fork, and attaches it in the same commit. Returns [`Forked`]. A server of
     /// format version 3 rejects this call.
     AttachFork(AttachForkRequest),
+    /// Deletes the hold with which `OpenSnapshot` has been refused, and returns `()`. A server of format
+    /// version 4 rejects this call, and deletes the hold with that refusal.
+    DiscardHold(SnapshotHold),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -27,7 +27,8 @@ pub(super) fn get_call_subject(call: &Call) -> (Access, CallSubject) {
         }
         Call::OpenSnapshot { hold, .. }
         | Call::StoreHold { hold, .. }
-        | Call::ReleaseHold(hold) => (Access::Read, CallSubject::VolumeId(hold.volume)),
+        | Call::ReleaseHold(hold)
+        | Call::DiscardHold(hold) => (Access::Read, CallSubject::VolumeId(hold.volume)),
         Call::Locate(export)
         | Call::Relocate { export, .. }
         | Call::Open(export)

@@ -45,7 +45,8 @@ use link::{get_progress, serve_link};
 use refusal::{convert_api_error, convert_attachment_error, convert_volume_error};
 pub(crate) use sector_size::RecordSectorSize;
 use snapshot::{
-    HeldLink, LinkHolds, open_held_snapshot, open_leased_snapshot, release_hold, write_hold,
+    HeldLink, LinkHolds, delete_hold, open_held_snapshot, open_leased_snapshot, release_hold,
+    write_hold,
 };
 
 /// A gateway calls other servers meanwhile, and so prefers one with a lease for its snapshot.
@@ -188,6 +189,7 @@ impl GatewayService {
             Call::ReleaseHold(hold) => {
                 encode_message(&release_hold(&self.node, &self.link_holds, hold).await)
             }
+            Call::DiscardHold(hold) => encode_message(&delete_hold(&self.node.store, hold).await),
             Call::TakeOver(request) => {
                 let route_request = async {
                     let (volume, router) = (request.volume, &self.context.cluster.router);

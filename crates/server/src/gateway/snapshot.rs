@@ -55,11 +55,9 @@ pub(super) async fn open_held_snapshot(
     if !is_confirmed {
         write_hold(node, hold, holder).await?;
     }
-    let result = find_served_snapshot(store, volume, id, is_confirmed.then_some(hold)).await;
-    if result == Err(Refusal::AttachmentEnded) {
-        delete_hold(store, hold).await?;
-    }
-    let reader = SnapshotReader::new(node.object_cache.clone(), volume, &result?);
+    // A refusal leaves the hold, since another attempt of this call may have confirmed it.
+    let snapshot = find_served_snapshot(store, volume, id, is_confirmed.then_some(hold)).await?;
+    let reader = SnapshotReader::new(node.object_cache.clone(), volume, &snapshot);
     // A collector of format version 3 ignores holds.
     let needs_lease = |node: &Node| !node.store.is_feature_active(Feature::SnapshotHolds);
     if is_confirmed {
@@ -136,7 +134,7 @@ async fn replace_hold_with_lease(node: &Node, hold: SnapshotHold) -> Result<(), 
     delete_hold(&node.store, hold).await
 }
 
-async fn delete_hold(store: &Store, hold: SnapshotHold) -> Result<(), Refusal> {
+pub(super) async fn delete_hold(store: &Store, hold: SnapshotHold) -> Result<(), Refusal> {
     store.delete(&[hold.get_key()]).await.map_err(convert_store_error)
 }
 
