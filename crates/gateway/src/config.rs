@@ -50,7 +50,7 @@ pub struct GatewayConfig {
     pub holder: String,
     /// An export name passes only from one attachment to the next with the same endpoint.
     pub endpoint: EndpointId,
-    /// The identifier for the first attempt of the attach, instead of a random one.
+    /// The identifier for all attempts of the attach, instead of a random one.
     pub attachment: Option<AttachmentId>,
     /// The gateway sets it before it requests an attachment. A start that fails later may leave one.
     pub is_attachment_requested: Arc<AtomicBool>,

@@ -326,9 +326,10 @@ async fn create_attachment(
     cluster: &Cluster,
     config: &GatewayConfig,
 ) -> Result<(Export, Attached), GatewayError> {
-    let mut attachment = config.attachment;
+    // An attempt that commits without an answer must be this attachment, or it would refuse the next.
+    let attachment = config.attachment.unwrap_or_else(|| AttachmentId(runtime.random_u64()));
     loop {
-        match try_create_attachment(runtime, cluster, config, attachment.take()).await {
+        match try_create_attachment(runtime, cluster, config, attachment).await {
             Err(Refusal::TokenChanged) => runtime.mark_coverage("gateway_attach_token_changed"),
             result => return Ok(result?),
         }
@@ -357,9 +358,8 @@ async fn try_create_attachment(
     runtime: &Runtime,
     cluster: &Cluster,
     config: &GatewayConfig,
-    attachment: Option<AttachmentId>,
+    attachment: AttachmentId,
 ) -> Result<(Export, Attached), Refusal> {
-    let attachment = attachment.unwrap_or_else(|| AttachmentId(runtime.random_u64()));
     let Forked {
         resolved: Resolved { volume, token, snapshot, servers, supports_handover, .. },
         attached,

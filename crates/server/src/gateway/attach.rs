@@ -7,7 +7,7 @@ use snapdisk_cluster::{Cluster, OwnerError, VolumeRequest, query_absent_connecti
 use snapdisk_format::manifest::Attachment;
 use snapdisk_protocol::gateway::{AttachRequest, Attached, Refusal};
 use snapdisk_volume::edit_owned_volume;
-use snapdisk_volume::volume::{Displacement, GatewayEndpoint, Volume, VolumeError};
+use snapdisk_volume::volume::{Displacement, GatewayEndpoint, Reply, Volume, VolumeError};
 
 use super::handover::find_handover_source;
 
@@ -24,6 +24,8 @@ impl VolumeRequest for AttachVolume {
         cluster: &Cluster,
         volume: &Volume,
     ) -> Result<Self::Response, OwnerError> {
+        // The lookups up to `attach` do not have the manifest's lock.
+        let examined_token = volume.get_manifest().token;
         if let Some(attached) = find_handover_source(&cluster.node, volume, &self.0).await? {
             return Ok(Ok(attached));
         }
@@ -31,10 +33,11 @@ impl VolumeRequest for AttachVolume {
         // A change of the setting ends the epoch, so this value also holds when the attach commits.
         let is_single_writer = volume.get_manifest().settings.is_single_writer;
         if is_single_writer && !self.0.supports_single_writer {
-            return Ok(Err(Refusal::Rejected(format!(
+            let refusal = Refusal::Rejected(format!(
                 "volume {} is single-writer, which this gateway cannot enforce; upgrade snapdisk on its host",
                 volume.get_manifest().name
-            ))));
+            ));
+            return Ok(volume.confirm_reply(Reply::ManifestLookup, Err(refusal)).await?);
         }
         let (node, mut displacement) = (&cluster.node, Displacement::from(is_forced));
         let current = volume.get_manifest().attachment.clone();
@@ -42,7 +45,8 @@ impl VolumeRequest for AttachVolume {
         if let Some(dead) = current.filter(|current| !is_forced && is_dead(current)) {
             // Every attach changes the token, so a forced one can end only this attachment.
             if volume.get_manifest().token != token {
-                return Ok(Err(Refusal::TokenChanged));
+                let refusal = Err(Refusal::TokenChanged);
+                return Ok(volume.confirm_reply(Reply::ManifestLookup, refusal).await?);
             }
             let absence = volume.confirm_gateway_absence(dead.position.attachment, true).await?;
             // A host that still answers for a paused gateway has not rebooted, so the caller is its clone.
@@ -84,6 +88,10 @@ impl VolumeRequest for AttachVolume {
                 source: None,
             }),
             Err(VolumeError::TokenMismatch) => Err(Refusal::TokenChanged),
+            // That attachment may have committed after the lookups, and be a dead one or a source.
+            Err(VolumeError::Attached { .. }) if manifest.token != examined_token => {
+                Err(Refusal::TokenChanged)
+            }
             Err(VolumeError::Attached { holder }) => {
                 reject(&format!("is attached by {holder}"), "ends that attachment")
             }
