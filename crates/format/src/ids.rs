@@ -9,6 +9,7 @@ use std::ops::{Add, AddAssign, Sub};
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 /// The unit of mapping, compression and checksums, in bytes.
 pub const BLOCK_SIZE: usize = 4096;
@@ -61,9 +62,22 @@ define_number!(
     ExportToken, "{:016x}", HEXADECIMAL
 );
 define_number!(
-    /// Random. Names one gateway's exclusive use of a volume.
+    /// Random. Names one gateway's exclusive use of a volume, and proves that use to the servers.
     AttachmentId, "{:016x}", HEXADECIMAL
 );
+define_number!(
+    /// Stands for an [`AttachmentId`] in export names and logs, and does not reveal it.
+    AttachmentDigest, "{:016x}", HEXADECIMAL
+);
+
+impl AttachmentId {
+    /// Returns the first 8 bytes of the SHA-256 of the identifier's text.
+    pub fn compute_digest(self) -> AttachmentDigest {
+        let hash = Sha256::digest(self.to_string());
+        AttachmentDigest(u64::from_be_bytes(std::array::from_fn(|index| hash[index])))
+    }
+}
+
 define_number!(
     /// Ascending within one volume: a count in the high 32 bits, and random low bits.
     SnapshotId, "{}", DECIMAL

@@ -19,9 +19,9 @@ pub mod working_set;
 
 pub use feature::{Feature, InactiveFeatureError};
 pub use ids::{
-    AttachmentId, BLOCK_SIZE, BlockIndex, EntryNumber, Epoch, ExportToken, Generation, Location,
-    LogId, ObjectId, RecordNumber, ReplicaId, SegmentId, SegmentPosition, SnapshotId, VolumeId,
-    WriteSequence,
+    AttachmentDigest, AttachmentId, BLOCK_SIZE, BlockIndex, EntryNumber, Epoch, ExportToken,
+    Generation, Location, LogId, ObjectId, RecordNumber, ReplicaId, SegmentId, SegmentPosition,
+    SnapshotId, VolumeId, WriteSequence,
 };
 pub use log::replication;
 

@@ -63,6 +63,19 @@ async fn probe_store(node: &Node, volume: VolumeId) -> bool {
     matches!(node.runtime.timeout(STORE_PROBE_TIMEOUT, read).await, Ok(Ok(_)))
 }
 
+/// Describes the link that `call` opens, without an attachment's identifier.
+fn describe_link(call: &Call) -> String {
+    match call {
+        Call::Open(ExportId::Volume { volume, attachment }) => {
+            format!("volume {volume}, attachment {}", attachment.compute_digest())
+        }
+        Call::OpenIncoming { volume, source, .. } => {
+            format!("volume {volume}, incoming from attachment {}", source.compute_digest())
+        }
+        snapshot_call => format!("{snapshot_call:?}"),
+    }
+}
+
 /// The resources that a link holds until it closes.
 struct LinkGuard {
     _permit: OwnedSemaphorePermit,
@@ -165,7 +178,9 @@ impl GatewayService {
                     {
                         // Only the owner tells a gateway that its attachment has ended.
                         self.open_volume(volume, SessionKind::Gateway { attachment }).await?;
-                        return Err(Refusal::Unavailable(format!("cannot confirm {export:?}")));
+                        return Err(Refusal::Unavailable(format!(
+                            "cannot confirm the attachment of volume {volume}"
+                        )));
                     }
                     let result = self.relocate_export(export, unreachable).await;
                     result.map_err(convert_attachment_error)
@@ -203,7 +218,8 @@ impl GatewayService {
             Call::Open(_) | Call::OpenIncoming { .. } | Call::OpenSnapshot { .. } => {
                 let result = Box::pin(self.open_link(&call)).await;
                 if result.is_ok() {
-                    tracing::info!(?call, credential = grant.name, peer, "a gateway connected");
+                    let link = describe_link(&call);
+                    tracing::info!(link, credential = grant.name, peer, "a gateway connected");
                 }
                 let response = match &result {
                     Ok((opened, (_, LinkGuard { held_link: Some(link), .. }))) => {
@@ -364,7 +380,7 @@ impl GatewayService {
             }
         }
         let AttachRequest { volume, attachment, holder, is_forced, .. } = request.clone();
-        let credential = &grant.name;
+        let (credential, attachment) = (&grant.name, attachment.compute_digest());
         let mut result = self.route_attach_request(request).await;
         match &mut result {
             Ok(_) => {
@@ -396,6 +412,7 @@ impl GatewayService {
             self.volumes.attach_fork(grant, request).await.map_err(convert_api_error)?;
         if forked.attached.is_some() {
             let (volume, credential) = (forked.resolved.volume, &grant.name);
+            let attachment = attachment.compute_digest();
             tracing::info!(%volume, name, source, %attachment, holder, credential, peer, "attached a new fork");
         }
         let seed = self.node.runtime.random_u64();

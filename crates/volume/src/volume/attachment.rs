@@ -216,11 +216,11 @@ impl Volume {
         let (volume, name) = (self.0.id, &self.get_manifest().name);
         if let Some(Attachment { position, holder, .. }) = previous {
             let is_clean = matches!(detach_kind, DetachKind::Clean { .. });
-            let attachment = position.attachment;
+            let attachment = position.attachment.compute_digest();
             tracing::info!(%volume, name, %attachment, holder, is_clean, "an attachment ended");
         }
         if let Some((Attachment { position, holder, .. }, _)) = next {
-            let attachment = position.attachment;
+            let attachment = position.attachment.compute_digest();
             tracing::info!(%volume, name, %attachment, holder, "an attachment started");
         }
         Ok(())
@@ -252,11 +252,16 @@ pub(super) fn update_latest_attachment(
     let endpoint = endpoint.map(|endpoint| endpoint.id);
     // Without a record, any write may have followed an attachment of format version 1.
     let is_written = manifest.covered_sequence > WriteSequence(0);
-    let first_salt = if is_written && endpoint.is_some() { id.0 } else { 0 };
+    let new_salt = id.compute_digest().0;
+    let first_salt = if is_written && endpoint.is_some() { new_salt } else { 0 };
     let name_salt = manifest.latest_attachment.as_ref().map_or(first_salt, |latest| {
         let is_same_endpoint = latest.endpoint == endpoint;
         let is_unchanged = latest.end_sequence == Some(manifest.covered_sequence);
-        if is_same_endpoint && is_unchanged && !needs_new_name { latest.name_salt } else { id.0 }
+        if is_same_endpoint && is_unchanged && !needs_new_name {
+            latest.name_salt
+        } else {
+            new_salt
+        }
     });
     manifest.latest_attachment =
         Some(LatestAttachment { id, endpoint, name_salt, end_sequence: None });

@@ -125,6 +125,7 @@ impl Volume {
 
     fn log_handover(&self, source: AttachmentId, attachment: AttachmentId, holder: &str) {
         let (volume, name) = (self.0.id, &self.get_manifest().name);
+        let [source, attachment] = [source, attachment].map(AttachmentId::compute_digest);
         tracing::info!(%volume, name, %source, %attachment, holder, "an attachment was handed over");
     }
 
