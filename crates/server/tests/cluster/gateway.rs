@@ -5,6 +5,7 @@ pub mod forks;
 mod handover;
 mod handover_triggers;
 mod idle_links;
+mod interrupted_attach;
 mod long_outage;
 mod sector_size;
 mod shared_memory;

@@ -116,6 +116,45 @@ fn deleted_snapshot_is_served_until_its_gateway_ends_and_is_then_reclaimed() {
 }
 
 #[test]
+fn refusal_of_a_late_attempt_keeps_the_hold_of_a_connected_gateway() {
+    run_cluster(1, async |cluster| {
+        let sandbox = start_sandbox(cluster).await;
+        let manifest = cluster.read_manifest("v0").await;
+        let list = async |server: Server| server.volumes.list_holds("v0", Default::default()).await;
+        let id = cluster.nodes[0].call(list).await.unwrap().items[0].id.parse().unwrap();
+        let hold = SnapshotHold { volume: manifest.id, snapshot: manifest.snapshots[0].id, id };
+        delete_snapshot(cluster).await;
+        let call = Call::OpenSnapshot { hold, holder: GATEWAY_HOST.into(), is_confirmed: false };
+        assert!(send_gateway_call::<OpenedSnapshot>(cluster, call).await.is_err());
+        set_gateway_blocked(cluster, true);
+        restart_server(cluster).await;
+        cluster.run_gc().await;
+        set_gateway_blocked(cluster, false);
+        sandbox.verify_content().await;
+    });
+}
+
+#[test]
+fn refused_gateway_deletes_its_hold() {
+    run_cluster(1, async |cluster| {
+        cluster.create_volume("v0").await;
+        create_snapshot(cluster, "a").await;
+        reject_store_requests(cluster, "/holds/");
+        let network = cluster.network.get_host_network(GATEWAY_HOST);
+        let config = GatewayConfig::new("v0@a", vec![cluster.nodes[0].name.clone()], GATEWAY_HOST);
+        let delete_during_attach = async {
+            cluster.sleep(1.0).await;
+            delete_snapshot(cluster).await;
+            cluster.nodes[0].set_store_faults(FaultConfig::default());
+        };
+        let attach = NbdGateway::attach(cluster.runtime.clone(), network, config);
+        let error = futures::join!(attach, delete_during_attach).0.err();
+        assert_eq!(error, Some(snapdisk_attach::GatewayError::AttachmentEnded));
+        assert_eq!(count_objects(cluster, "/holds/") + count_objects(cluster, "/leases/"), 0);
+    });
+}
+
+#[test]
 fn expired_snapshot_is_served() {
     let configure = |config: &mut ServerConfig| {
         config.maintenance.schedule = Schedule { interval_seconds: 600, retention_seconds: 600 };
