@@ -16,13 +16,19 @@ use crate::json_file::{read_json_file, write_durably};
 
 /// Beyond this count, the least recently written entries of detached volumes are removed.
 const MAX_ENTRY_COUNT: usize = 1024;
+/// Stands for an entry that is damaged or may have been removed. It causes a new export name.
+const UNKNOWN_ATTACHMENT: LastAttachment =
+    LastAttachment { id: AttachmentId(0), is_detached: false };
 
 #[derive(Debug)]
 pub struct HistoryDirectory(pub PathBuf);
 
 impl AttachmentHistory for HistoryDirectory {
     fn find_last_attachment(&self, volume: VolumeId) -> Option<LastAttachment> {
-        read_json_file(&self.get_entry_path(volume))
+        let path = self.get_entry_path(volume);
+        // Entries are removed only from a full directory, which stays full.
+        let is_full = || fs::read_dir(&self.0).is_ok_and(|it| it.count() >= MAX_ENTRY_COUNT);
+        read_json_file(&path).or_else(|| (path.exists() || is_full()).then_some(UNKNOWN_ATTACHMENT))
     }
 
     fn record_resumed_detach(&self, volume: VolumeId, id: AttachmentId) {
@@ -95,5 +101,17 @@ mod tests {
         history.save_entry(VolumeId(u64::MAX), create_entry(false)).unwrap();
         assert_eq!(fs::read_dir(directory.path()).unwrap().count(), MAX_ENTRY_COUNT);
         assert_eq!(history.find_last_attachment(VolumeId(0)), Some(create_entry(false)));
+        let find_entry = |index| history.find_last_attachment(VolumeId(index));
+        let entries: Vec<_> = (1..MAX_ENTRY_COUNT as u64 + 5).map(find_entry).collect();
+        assert_eq!(entries.iter().filter(|it| **it == Some(UNKNOWN_ATTACHMENT)).count(), 6);
+    }
+
+    #[test]
+    fn damaged_entry_differs_from_a_missing_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let history = HistoryDirectory(directory.path().to_owned());
+        assert_eq!(history.find_last_attachment(VolumeId(1)), None);
+        fs::write(history.get_entry_path(VolumeId(1)), "{").unwrap();
+        assert_eq!(history.find_last_attachment(VolumeId(1)), Some(UNKNOWN_ATTACHMENT));
     }
 }
