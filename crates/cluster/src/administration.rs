@@ -260,7 +260,10 @@ impl Administration {
         let mut damage = None;
         loop {
             let manifest = find_request_volume(store, name, request_id).await?;
-            if manifest.find_attachment(attachment).is_none() {
+            // The gateway of an expired attachment must not return after this call either.
+            if manifest.find_attachment(attachment).is_none()
+                && manifest.find_expired_attachment(attachment).is_none()
+            {
                 return Ok(());
             }
             // Another server may have acquired the volume since, if it could read the object.

@@ -36,6 +36,10 @@ pub enum Feature {
     Tenants,
     /// The calls of an incoming gateway, and a change of the attachment without a checkpoint.
     Handover,
+    /// [`crate::manifest::CleanEnds::earlier_handovers`].
+    EarlierHandovers,
+    /// [`crate::manifest::Manifest::expired_attachment`].
+    ReversibleExpiry,
 }
 
 /// A request needs a [`Feature`] whose format version the cluster has not activated.
@@ -84,6 +88,7 @@ impl Feature {
             Self::AttachedForks => 4,
             Self::Tenants => 4,
             Self::Handover => 4,
+            Self::EarlierHandovers | Self::ReversibleExpiry => 5,
         }
     }
 }

@@ -3,6 +3,7 @@
 mod accounting;
 mod attachment;
 mod backup;
+mod expiry;
 mod generation;
 mod handover;
 mod invariants;
@@ -24,6 +25,7 @@ pub use self::attachment::{
     Attachment, CommandDigest, EndpointId, GatewayPosition, LatestAttachment, WriteHash,
 };
 pub use self::backup::{CLIENT_MARKER_PREFIX, RestoreOrigin};
+pub use self::expiry::ExpiredAttachment;
 pub use self::handover::{CleanEnds, HandoverSource};
 pub use self::invariants::InvariantViolation;
 pub use self::maintenance::{CollectionRecord, CompactionBound};
@@ -99,6 +101,9 @@ pub struct Manifest {
     pub latest_attachment: Option<LatestAttachment>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub clean_ends: CleanEnds,
+    /// Needs [`crate::Feature::ReversibleExpiry`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expired_attachment: Option<Box<ExpiredAttachment>>,
     /// The plain connections that may have been open when the last owner stopped serving.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub connections: Vec<ClientConnection>,
@@ -206,6 +211,7 @@ impl Manifest {
             gateway_token: None,
             latest_attachment: None,
             clean_ends: CleanEnds::default(),
+            expired_attachment: None,
             connections: Vec::new(),
             is_epoch_complete: false,
             confirming_log: None,

@@ -20,6 +20,8 @@ pub(crate) struct Context<C> {
     pub config: GatewayConfig,
     pub cluster: Cluster,
     pub export: Export,
+    /// Another process has started the attachment.
+    pub is_resumed: bool,
     /// `None` for a volume.
     pub hold: Option<HoldState>,
     pub device: Arc<QueuedDevice<C>>,

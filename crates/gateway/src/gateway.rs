@@ -134,6 +134,7 @@ impl<C: Completion + Send + 'static> Gateway<C> {
             config,
             cluster,
             export,
+            is_resumed,
             hold,
             device,
             handover_source,

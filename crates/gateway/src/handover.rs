@@ -155,7 +155,7 @@ pub(crate) async fn classify_attachment_end(
             if let Some(end) = clean_ends.last_detach.filter(|end| end.attachment == attachment) {
                 device.confirm_recorded_detach(end);
             }
-            if let Some(end) = clean_ends.last_handover.filter(|end| end.attachment == attachment)
+            if let Some(end) = clean_ends.find_handover(attachment)
                 && device.complete_handover(end)
             {
                 error = GatewayError::HandedOver;

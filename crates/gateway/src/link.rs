@@ -15,7 +15,7 @@ use snapdisk_protocol::gateway::{
     Answer, Call, Command, Event, Export, FrameReader, FrameWriter, GATEWAY_HEARTBEAT_INTERVAL,
     Opened, Refusal,
 };
-use snapdisk_runtime::{BatchLimiter, Runtime};
+use snapdisk_runtime::{BatchLimiter, Connection, Runtime};
 
 use crate::busy_poll::BusyPoller;
 use crate::context::Context;
@@ -66,7 +66,7 @@ async fn try_run_link(
     };
     let (opened, connection) = match held_link {
         Some(link) => link,
-        None => cluster.call_server::<Opened>(owner, &call).await?,
+        None => open_link(context, owner, &call).await?,
     };
     let replayed_write_count = context.device.start_link(&opened)?;
     if replayed_write_count > 0 {
@@ -80,6 +80,25 @@ async fn try_run_link(
         result = receive_events(context, reader) => result,
         result = send_commands(context, liveness, FrameWriter::new(connection.writer)) => result,
     }
+}
+
+/// The first link of a resumed gateway also continues an attachment that has expired meanwhile.
+async fn open_link(
+    context: &Context<impl Completion>,
+    owner: &Incarnation,
+    call: &Call,
+) -> Result<(Opened, Connection), Refusal> {
+    let result = context.cluster.call_server(owner, call).await;
+    if let (Err(Refusal::AttachmentEnded), &Call::Open(Export::Volume { volume, attachment })) =
+        (&result, call)
+        && context.is_resumed
+        && context.device.get_statistics().link_count == 0
+    {
+        let call = Call::OpenExpired { volume, attachment };
+        let link = context.cluster.call_server_if_supported(owner, &call).await?;
+        return link.ok_or(Refusal::AttachmentEnded);
+    }
+    result
 }
 
 async fn send_commands(

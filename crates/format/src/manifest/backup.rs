@@ -79,6 +79,7 @@ impl Manifest {
             is_deletion_forced: _,
             restored_from: _,
             clean_ends: _,
+            expired_attachment: _,
             tenant,
             labels,
             io_totals: _,

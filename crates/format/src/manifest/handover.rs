@@ -5,12 +5,32 @@ use serde::{Deserialize, Serialize};
 use super::{GatewayPosition, Manifest, SectorSizeRecord};
 use crate::{AttachmentId, ExportToken, WriteSequence};
 
+/// A source that has missed more later handovers than this reports an unclean end.
+const MAX_EARLIER_HANDOVER_COUNT: usize = 15;
+
 /// The last write of the attachments that have most recently ended cleanly. A gateway that finds its
 /// attachment ended compares it with its own last write.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CleanEnds {
     pub last_detach: Option<GatewayPosition>,
     pub last_handover: Option<GatewayPosition>,
+    /// The earlier values of `last_handover`, newest first. Needs [`crate::Feature::EarlierHandovers`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_handovers: Vec<GatewayPosition>,
+}
+
+impl CleanEnds {
+    /// Moves `last_handover` to `earlier_handovers`.
+    pub fn archive_last_handover(&mut self) {
+        self.earlier_handovers.splice(..0, self.last_handover.take());
+        self.earlier_handovers.truncate(MAX_EARLIER_HANDOVER_COUNT);
+    }
+
+    /// Returns the last write of `attachment`, if a recent handover has ended it.
+    pub fn find_handover(&self, attachment: AttachmentId) -> Option<GatewayPosition> {
+        let mut ends = self.last_handover.iter().chain(&self.earlier_handovers);
+        ends.find(|end| end.attachment == attachment).copied()
+    }
 }
 
 /// The attachment that an incoming gateway continues, with the values that the gateway has derived

@@ -123,6 +123,7 @@ impl Manifest {
             gateway_token: _,
             latest_attachment: _,
             clean_ends: _,
+            expired_attachment: _,
             connections: _,
             is_epoch_complete: _,
             confirming_log: _,

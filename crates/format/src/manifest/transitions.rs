@@ -28,6 +28,7 @@ impl Manifest {
             Some(_) if !is_detach_clean => self.revoke_all_tokens(new_token),
             _ => self.revoke_export_token(new_token),
         }
+        self.expired_attachment = None;
         std::mem::replace(&mut self.attachment, attachment)
     }
 

@@ -72,6 +72,9 @@ pub enum Call {
     /// Deletes the hold with which `OpenSnapshot` has been refused, and returns `()`. A server of format
     /// version 4 rejects this call, and deletes the hold with that refusal.
     DiscardHold(SnapshotHold),
+    /// Like `Open`, but first reverses the attachment's expiry if the volume has not changed since.
+    /// A server of format version 4 rejects this call.
+    OpenExpired { volume: VolumeId, attachment: AttachmentId },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -22,9 +22,9 @@ pub(super) fn get_call_subject(call: &Call) -> (Access, CallSubject) {
         | Call::TakeOver(HandoverRequest { volume, .. }) => {
             (Access::Write, CallSubject::VolumeId(*volume))
         }
-        Call::Attach(AttachRequest { volume, .. }) | Call::RecordSectorSize { volume, .. } => {
-            (Access::Attach, CallSubject::VolumeId(*volume))
-        }
+        Call::Attach(AttachRequest { volume, .. })
+        | Call::RecordSectorSize { volume, .. }
+        | Call::OpenExpired { volume, .. } => (Access::Attach, CallSubject::VolumeId(*volume)),
         Call::OpenSnapshot { hold, .. }
         | Call::StoreHold { hold, .. }
         | Call::ReleaseHold(hold)

@@ -29,7 +29,7 @@ use snapdisk_protocol::gateway::{
 };
 use snapdisk_records::read_manifest;
 use snapdisk_runtime::Task;
-use snapdisk_volume::volume::{Reply, SessionKind};
+use snapdisk_volume::volume::{Reply, SessionKind, Volume};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::admission::CallAdmission;
@@ -66,7 +66,8 @@ async fn probe_store(node: &Node, volume: VolumeId) -> bool {
 /// Describes the link that `call` opens, without an attachment's identifier.
 fn describe_link(call: &Call) -> String {
     match call {
-        Call::Open(ExportId::Volume { volume, attachment }) => {
+        Call::Open(ExportId::Volume { volume, attachment })
+        | Call::OpenExpired { volume, attachment } => {
             format!("volume {volume}, attachment {}", attachment.compute_digest())
         }
         Call::OpenIncoming { volume, source, .. } => {
@@ -123,7 +124,8 @@ impl GatewayService {
             }
         };
         let attachment = match call {
-            Call::Open(ExportId::Volume { attachment, .. }) => Some(attachment),
+            Call::Open(ExportId::Volume { attachment, .. })
+            | Call::OpenExpired { attachment, .. } => Some(attachment),
             _ => None,
         };
         let (response, opened) = tokio::select! {
@@ -215,7 +217,10 @@ impl GatewayService {
                 };
                 encode_message(&Box::pin(route_request).await)
             }
-            Call::Open(_) | Call::OpenIncoming { .. } | Call::OpenSnapshot { .. } => {
+            Call::Open(_)
+            | Call::OpenExpired { .. }
+            | Call::OpenIncoming { .. }
+            | Call::OpenSnapshot { .. } => {
                 let result = Box::pin(self.open_link(&call)).await;
                 if result.is_ok() {
                     let link = describe_link(&call);
@@ -242,6 +247,11 @@ impl GatewayService {
         let (mut _lease_task, mut held_link) = (None, None);
         let source = match *call {
             Call::Open(ExportId::Volume { volume, attachment }) => {
+                self.open_volume(volume, SessionKind::Gateway { attachment }).await?
+            }
+            Call::OpenExpired { volume, attachment } => {
+                let owned = self.get_owned_volume(volume).await?;
+                owned.reverse_expiry(attachment).await.map_err(convert_volume_error)?;
                 self.open_volume(volume, SessionKind::Gateway { attachment }).await?
             }
             Call::OpenIncoming { volume, source, detached_source } => {
@@ -275,7 +285,7 @@ impl GatewayService {
             snapshot: snapshot.map(|snapshot| snapshot.id),
             sector_size: Some(snapshot.map_or(manifest.sector_size, |it| it.sector_size)),
             supports_handover: self.node.store.is_feature_active(Feature::Handover),
-            clean_ends: manifest.clean_ends,
+            clean_ends: manifest.clean_ends.clone(),
             servers: sample_server_addresses(&self.context.cluster, self.node.runtime.random_u64()),
         })
     }
@@ -354,13 +364,15 @@ impl GatewayService {
         volume: VolumeId,
         kind: SessionKind,
     ) -> Result<ExportSource, Refusal> {
-        let volume = self.context.cluster.router.get_owned_volume(volume).await;
-        let volume = volume.map_err(|error| match error {
+        let session = self.get_owned_volume(volume).await?.open_session(kind).await;
+        Ok(ExportSource::Volume(session.map_err(convert_volume_error)?))
+    }
+
+    async fn get_owned_volume(&self, volume: VolumeId) -> Result<Volume, Refusal> {
+        self.context.cluster.router.get_owned_volume(volume).await.map_err(|error| match error {
             OwnerError::Retry(_) => Refusal::NotOwner,
             OwnerError::Failed(error) => convert_attachment_error(error),
-        })?;
-        let session = volume.open_session(kind).await;
-        Ok(ExportSource::Volume(session.map_err(convert_volume_error)?))
+        })
     }
 
     /// Displacing another host or a plain writer is an administrative operation.

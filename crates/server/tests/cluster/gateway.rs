@@ -1,6 +1,7 @@
 //! The stalls that a gateway's client sees. It must see no error.
 
 mod clones;
+mod expiry;
 pub mod forks;
 mod handover;
 mod handover_triggers;

@@ -92,6 +92,7 @@ pub enum Interleaving {
     LostEarlierEntry,
     FullGatewayMemory,
     DetachBeforeReplay,
+    ResumeAfterExpiry,
     CorruptLoggedBlock,
     ClonedGateway,
     Handover,
@@ -117,10 +118,11 @@ impl Interleaving {
         Self::LostReplayedEntry,
     ];
     /// These cost more time, and leave no damage, so they come first.
-    const RARE: [Self; 23] = [
+    const RARE: [Self; 24] = [
         Self::DuplicateAfterLostName,
         Self::FullGatewayMemory,
         Self::DetachBeforeReplay,
+        Self::ResumeAfterExpiry,
         Self::ClonedGateway,
         Self::Handover,
         Self::CollectionDuringAttach,
@@ -238,6 +240,7 @@ impl Workload {
             Interleaving::FullGatewayMemory => round.resume_after_full_memory().await,
             Interleaving::CollectionDuringAttach => round.collect_during_snapshot_attach().await,
             Interleaving::ClonedGateway => round.clone_gateway().await,
+            Interleaving::ResumeAfterExpiry => round.resume_after_expiry().await,
             Interleaving::Handover => round.hand_over_attachment().await,
             Interleaving::DetachBeforeReplay => round.detach_before_replay().await,
             Interleaving::CorruptLoggedBlock => round.corrupt_logged_block().await,

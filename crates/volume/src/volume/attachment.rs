@@ -6,10 +6,11 @@ use std::time::Duration;
 use snapdisk_catalog::record_request;
 use snapdisk_format::export::{EndpointId, LatestAttachment};
 use snapdisk_format::manifest::{Attachment, GatewayPosition, Manifest};
-use snapdisk_format::{AttachmentId, ExportToken, WriteSequence};
+use snapdisk_format::{AttachmentId, ExportToken, Feature, WriteSequence};
 use snapdisk_model::RequestId;
 use snapdisk_records::{RequestArchive, may_be_archived};
 
+use super::checkpoint::keep_manifest;
 use super::state::{GatewayAbsence, State};
 use super::{Volume, VolumeError};
 
@@ -56,6 +57,8 @@ pub enum DetachKind {
     Clean { attachment: AttachmentId, link_number: u64 },
     /// Ends this attachment, whose gateway may hold writes that the volume lacks.
     Forced(AttachmentId),
+    /// Like `Forced`, but a resumed gateway can reverse it.
+    Expired(AttachmentId),
     /// Like `Forced`, unless the request has been refused. The request is recorded.
     Requested(AttachmentId, RequestId, Displacement),
 }
@@ -119,9 +122,19 @@ impl Volume {
     pub async fn detach(&self, kind: DetachKind) -> Result<(), VolumeError> {
         let (DetachKind::Clean { attachment: id, .. }
         | DetachKind::Forced(id)
+        | DetachKind::Expired(id)
         | DetachKind::Requested(id, ..)) = kind;
         self.run_serialized(async move |volume| {
             if !volume.is_attached(id) {
+                if matches!(kind, DetachKind::Requested(..))
+                    && volume.get_manifest().find_expired_attachment(id).is_some()
+                {
+                    let next = Manifest {
+                        expired_attachment: None,
+                        ..volume.get_manifest().value.clone()
+                    };
+                    let Ok(()) = volume.swap_manifest(next, None, keep_manifest).await?;
+                }
                 return Err(VolumeError::AttachmentEnded);
             }
             let check = |state: &State| match kind {
@@ -133,9 +146,35 @@ impl Volume {
                     Err(VolumeError::InUse)
                 }
                 DetachKind::Requested(_, request_id, _) => check_not_refused(state, request_id),
-                DetachKind::Forced(_) => Ok(()),
+                DetachKind::Forced(_) | DetachKind::Expired(_) => Ok(()),
             };
             volume.replace_attachment(check, None, kind).await
+        })
+        .await
+    }
+
+    /// Continues the expired attachment `id`, and succeeds without an effect if it is the current one.
+    /// Fails with [`VolumeError::AttachmentEnded`] if the volume has changed since the expiry.
+    pub async fn reverse_expiry(&self, id: AttachmentId) -> Result<(), VolumeError> {
+        let check = move |state: &State| {
+            let applied_sequence = state.get_applied_position().sequence;
+            let is_reversible = state.get_manifest().is_expiry_reversible(id, applied_sequence);
+            is_reversible.then_some(()).ok_or(VolumeError::AttachmentEnded)
+        };
+        self.run_serialized(async move |volume| {
+            if volume.is_attached(id) {
+                return Ok(());
+            }
+            let runtime = &volume.0.context.runtime;
+            let edit = |manifest: &mut Manifest| {
+                manifest.reverse_expiry(ExportToken(runtime.random_u64()));
+                Ok(())
+            };
+            volume.commit_attachment(check, edit).await?;
+            runtime.mark_coverage("attachment_expiry_reversed");
+            let (name, attachment) = (&volume.get_manifest().name, id.compute_digest());
+            tracing::info!(volume = %volume.0.id, name, %attachment, "an expired attachment continues");
+            Ok(())
         })
         .await
     }
@@ -184,6 +223,21 @@ impl Volume {
         self.get_manifest().find_attachment(id).is_some()
     }
 
+    /// Stores `edit` with all applied writes, in a spill if damage prevents a checkpoint.
+    async fn commit_attachment(
+        &self,
+        check: impl Fn(&State) -> Result<(), VolumeError>,
+        edit: impl Fn(&mut Manifest) -> Result<(), Infallible>,
+    ) -> Result<(), VolumeError> {
+        match self.checkpoint_exclusively(&check, &edit).await {
+            Err(VolumeError::Object(error)) if error.is_damage() => {
+                self.0.context.runtime.mark_coverage("attachment_changed_with_spill");
+                self.run_paused(check, self.write_spill(edit)).await
+            }
+            result => result.map(drop),
+        }
+    }
+
     /// `next` is the new attachment with its endpoint. `detach_kind` says how the current one ends.
     async fn replace_attachment(
         &self,
@@ -195,10 +249,15 @@ impl Volume {
             let (attachment, endpoint) = next.clone().unzip();
             let is_clean = matches!(detach_kind, DetachKind::Clean { .. });
             let token = ExportToken(self.0.context.runtime.random_u64());
+            let earlier_gateway_token = manifest.gateway_token;
             let ended = manifest.replace_attachment(attachment, is_clean, token);
             update_latest_attachment(manifest, ended.as_ref(), endpoint.flatten());
             if is_clean {
                 manifest.clean_ends.last_detach = ended.map(|ended| ended.position);
+            } else if let (DetachKind::Expired(_), Some(ended)) = (detach_kind, ended)
+                && self.0.context.store.is_feature_active(Feature::ReversibleExpiry)
+            {
+                manifest.record_expiry(ended, earlier_gateway_token);
             }
             if let DetachKind::Requested(_, request_id, _) = detach_kind {
                 record_request(manifest, request_id);
@@ -206,13 +265,7 @@ impl Volume {
             Ok::<_, Infallible>(())
         };
         let previous = self.get_manifest().attachment.clone();
-        match self.checkpoint_exclusively(&check, &edit).await {
-            Err(VolumeError::Object(error)) if error.is_damage() => {
-                self.0.context.runtime.mark_coverage("attachment_changed_with_spill");
-                self.run_paused(check, self.write_spill(edit)).await
-            }
-            result => result.map(drop),
-        }?;
+        self.commit_attachment(check, edit).await?;
         let (volume, name) = (self.0.id, &self.get_manifest().name);
         if let Some(Attachment { position, holder, .. }) = previous {
             let is_clean = matches!(detach_kind, DetachKind::Clean { .. });

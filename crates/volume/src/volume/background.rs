@@ -299,7 +299,7 @@ impl Volume {
                 runtime.mark_coverage("attachment_expired");
                 self.delay_after_failure(
                     "attachment expiry",
-                    self.detach(DetachKind::Forced(absence.attachment)).await,
+                    self.detach(DetachKind::Expired(absence.attachment)).await,
                 )
                 .await;
             }

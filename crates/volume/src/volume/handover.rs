@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use snapdisk_format::export::EndpointId;
 use snapdisk_format::manifest::{Attachment, GatewayPosition, HandoverSource, Manifest};
-use snapdisk_format::{AttachmentId, ExportToken};
+use snapdisk_format::{AttachmentId, ExportToken, Feature};
 use snapdisk_runtime::Instant;
 
 use super::attachment::update_latest_attachment;
@@ -87,6 +87,9 @@ impl Volume {
             let (runtime, state) = (&volume.0.context.runtime, &volume.0.state);
             let edit = |manifest: &mut Manifest| {
                 if manifest.attachment.is_some() {
+                    if volume.0.context.store.is_feature_active(Feature::EarlierHandovers) {
+                        manifest.clean_ends.archive_last_handover();
+                    }
                     manifest.clean_ends.last_handover =
                         state.read(State::get_applied_position).gateway;
                 }

@@ -174,6 +174,19 @@ fn source_learns_of_its_handover_after_a_store_outage() {
 }
 
 #[test]
+fn source_recognizes_its_handover_after_later_ones() {
+    run_cluster(3, async |cluster| {
+        let source = Host::attach_source(cluster).await;
+        source.process.pause();
+        for name in ["second", "third", "fourth"] {
+            Host::attach_incoming(cluster, name).await.write_block(0, 2).await;
+        }
+        source.process.resume();
+        assert_eq!(source.gateway.wait_until_failed().await, GatewayError::HandedOver);
+    });
+}
+
+#[test]
 fn resume_distinguishes_a_detach_from_a_forced_end() {
     run_cluster(3, async |cluster| {
         let source = Host::attach_source(cluster).await;

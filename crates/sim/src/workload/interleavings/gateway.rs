@@ -1,5 +1,7 @@
 //! Rounds that pause or kill a gateway.
 
+use std::time::Duration;
+
 use snapdisk_api::{CreateSnapshotRequest, DetachVolumeRequest, RequestContext};
 use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway, StartMode};
 use snapdisk_emulator::FaultConfig;
@@ -16,6 +18,9 @@ use crate::cluster::CrashKind;
 use crate::workload::Workload;
 use crate::workload::gateway::shared_memory::SimulatedMemory;
 use crate::workload::plain::ABANDON_TIMEOUT;
+
+/// A round waits for an expiry only up to this attachment timeout.
+const MAX_AWAITED_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Dropping it kills the gateway.
 pub(super) struct GatewayProcess<'a> {
@@ -130,6 +135,35 @@ impl Round<'_> {
         })
         .await?;
         verify_value(&self.connect_without_token(&export_name).await?, NEW_VALUE).await
+    }
+
+    /// A gateway and its owner crash, the attachment expires, and another client may write.
+    pub(super) async fn resume_after_expiry(&self) -> Option<()> {
+        let Self { cluster, workload, .. } = self;
+        let timeout = cluster.config.server.engine.attachment_timeout;
+        (timeout <= MAX_AWAITED_TIMEOUT).then_some(())?;
+        let name = workload.create_unchecked_volume(VOLUME_BYTES).await?;
+        let memory = Box::<SimulatedMemory>::default();
+        let gateway = self.start_gateway(&name, StartMode::Resumable(memory.clone())).await?;
+        gateway.connect_client().await?.write(0, create_block(OLD_VALUE)).await.ok()?;
+        let mode = StartMode::Resume(gateway.gateway.get_resume_state(), memory);
+        drop(gateway);
+        self.restart_volume_owner(&name).await?;
+        // Its read waits for the replay or the expiry.
+        drop(self.connect_without_token(&name).await?.read(0, BLOCK_BYTES as u32).await);
+        cluster.runtime.sleep(timeout * 2).await;
+        cluster.store.find_manifest(&name)?.attachment.is_none().then_some(())?;
+        if workload.random.draw_bool(0.5) {
+            let client = self.connect_without_token(&name).await?;
+            client.write(0, create_block(NEW_VALUE)).await.ok()?;
+            client.flush().await.ok()?;
+            let is_resumed = self.start_gateway(&name, mode).await.is_some();
+            assert!(!is_resumed, "the gateway of {name} was resumed after another client's write");
+            return Some(());
+        }
+        let gateway = self.start_gateway(&name, mode).await?;
+        let data = gateway.connect_client().await?.read(0, BLOCK_BYTES as u32).await.ok()?;
+        check_read_result(Ok(data), OLD_VALUE)
     }
 
     pub(super) async fn start_gateway(

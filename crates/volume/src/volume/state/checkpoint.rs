@@ -251,7 +251,8 @@ impl State {
         if get_id(position) != get_id(self.applied.gateway) {
             self.applied.gateway = position;
             self.durable.gateway = position;
-            self.is_replay_pending = false;
+            let attachment = self.manifest.attachment.as_ref();
+            self.is_replay_pending = attachment.is_some_and(|it| it.is_replay_pending);
             self.users.start_attachment(now);
         }
     }

@@ -1,0 +1,90 @@
+//! The resume of a gateway whose attachment has expired.
+
+use std::time::Duration;
+
+use snapdisk_api::{DetachVolumeRequest, RequestId, RestoreVolumeRequest};
+use snapdisk_attach::GatewayError;
+use snapdisk_server::{Server, ServerConfig};
+
+use super::handover::{Host, disable_write_back, get_holder};
+use crate::damaged_restore::create_snapshot;
+use crate::harness::{BLOCK_BYTES, Cluster, create_block, run_configured_cluster};
+
+fn configure_expiry(config: &mut ServerConfig) {
+    disable_write_back(config);
+    config.engine.attachment_timeout = Duration::from_secs(20);
+}
+
+/// Only the returned gateway has its acknowledged write of 2 to block 0. The volume has 1.
+async fn expire_attachment(cluster: &mut Cluster) -> Host {
+    let host = Host::attach_source(cluster).await;
+    host.client.flush().await.unwrap();
+    create_snapshot(cluster, "a").await;
+    host.write_block(0, 2).await;
+    host.process.pause();
+    cluster.kill_node(0);
+    cluster.nodes[0] = cluster.start_node(0).await;
+    cluster.sleep(120.0).await;
+    assert_eq!(get_holder(cluster).await, None);
+    host
+}
+
+#[test]
+fn resume_saves_the_retained_writes_if_the_volume_is_unchanged() {
+    run_configured_cluster(3, configure_expiry, async |cluster| {
+        let host = expire_attachment(cluster).await;
+        let reader = cluster.connect(1, "v0").await;
+        assert!(reader.read(0, BLOCK_BYTES).await.unwrap() == create_block(1));
+        create_snapshot(cluster, "b").await;
+
+        let resumed = host.resume_as(cluster, "source").await.unwrap();
+        assert!(reader.read(0, BLOCK_BYTES).await.is_err());
+        resumed.expect_block(0, 2).await;
+        resumed.write_block(1, 3).await;
+        resumed.gateway.detach().await.unwrap();
+        let next = Host::attach_incoming(cluster, "source").await;
+        assert_eq!(next.gateway.get_export_name(), host.gateway.get_export_name());
+        next.expect_block(0, 2).await;
+        next.expect_block(1, 3).await;
+    });
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Change {
+    Write,
+    Attach,
+    Restore,
+    Detach,
+}
+
+#[test]
+fn resume_is_refused_after_a_change_of_the_volume() {
+    for change in [Change::Write, Change::Attach, Change::Restore, Change::Detach] {
+        run_configured_cluster(3, configure_expiry, async |cluster| {
+            let host = expire_attachment(cluster).await;
+            match change {
+                Change::Write => cluster.write_block("v0", 1, 3).await,
+                Change::Attach => super::force_attach(cluster, "v0").await.detach().await.unwrap(),
+                Change::Restore => {
+                    let request = RestoreVolumeRequest { snapshot: "a".into(), force: false };
+                    let restore = async |server: Server| {
+                        server.volumes.restore_volume(RequestId(1), "v0", request).await
+                    };
+                    cluster.nodes[1].call(restore).await.unwrap();
+                }
+                Change::Detach => {
+                    let id = cluster.read_manifest("v0").await.latest_attachment.unwrap().id;
+                    let request =
+                        DetachVolumeRequest { attachment_id: id.to_string(), force: false };
+                    let detach = async |server: Server| {
+                        server.volumes.detach_volume(RequestId(1), "v0", request).await
+                    };
+                    cluster.nodes[1].call(detach).await.unwrap();
+                }
+            }
+            let error = host.resume_as(cluster, "resumed").await.err();
+            assert_eq!(error, Some(GatewayError::AttachmentEnded), "{change:?}");
+            assert_eq!(get_holder(cluster).await, None);
+        });
+    }
+}
