@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
@@ -315,6 +316,37 @@ async fn kernel_device_is_handed_over() {
     let (exit_code, log) = source.wait_for_exit().await;
     assert_eq!(exit_code, 0, "{log}");
     incoming.terminate().await;
+}
+
+/// The driver resends the write to the resumed gateway, and nothing shows that its writer has given up.
+#[tokio::test]
+async fn resumed_device_does_not_take_the_volume_from_a_continued_source() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let source = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
+    let address = &cluster.servers[0].nbd_address;
+    let incoming = GuestGateway::attach(&guest, "incoming", address, "work --incoming").await;
+    let (old, new) = (&source.device, &incoming.device);
+    cluster.set_store_faults(json!({ "is_unavailable": true })).await;
+    guest
+        .run_script(&format!(
+            r#"dd if=/dev/zero of={new} bs=64K count=1 oflag=direct &>/dev/null &
+            until grep -rqs --include='*.json' '"device_write_arrival": *{{' /run/snapdisk; do sleep 0.1; done
+            kill -KILL $(<incoming.pid)"#
+        ))
+        .await;
+    incoming.wait_for_exit().await;
+    // The owner accepts a call that has waited for the store for up to 5 s.
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    cluster.set_store_faults(json!({})).await;
+    let write = format!("head -c 64K /dev/urandom >data; dd if=data of={old} bs=64K oflag=direct");
+    guest.run_script(&write).await;
+
+    let command = format!("timeout 60 snapdisk attach work --incoming --server {address}");
+    let output = guest.try_run_script(&command).await;
+    assert!(output.exit_code == 1 && output.text.contains("source has continued"), "{output:?}");
+    guest.run_script(&format!("dd if={old} bs=64K count=1 iflag=direct | cmp data")).await;
+    source.terminate().await;
 }
 
 #[tokio::test]

@@ -46,6 +46,18 @@ async fn start_cluster_with_credentials() -> Cluster {
 }
 
 #[tokio::test]
+async fn resume_after_the_expiry_saves_the_writes() {
+    let mut cluster = start_cluster(1, "attachment_timeout = '2s'").await;
+    let attachment = kill_after_write(&mut cluster, "work --socket s").await;
+    let client = cluster.create_client();
+    wait_until("the attachment has expired", async || {
+        client.get_volume("work").await.unwrap().attachment.is_none()
+    })
+    .await;
+    expect_resume(&cluster, "work --socket s", &attachment).await;
+}
+
+#[tokio::test]
 async fn resume_without_the_grant_keeps_the_state() {
     let mut cluster = start_cluster_with_credentials().await;
     let arguments = "work --socket s --credentials pki/host";
