@@ -112,7 +112,7 @@ impl Identity {
         self.check_cluster(log).await
     }
 
-    /// Succeeds if this server's bucket holds `log`. A log state is never deleted.
+    /// Succeeds if this server's bucket holds `log`. A log's state and seal are never deleted.
     pub async fn check_cluster(&self, log: Option<LogId>) -> Result<(), IdentityError> {
         let Some(log) = log else { return Ok(()) };
         if self.is_copied_log(log) {
@@ -126,13 +126,19 @@ impl Identity {
         {
             return Ok(());
         }
-        let (key, timeout) = (keys::get_log_state_key(log), self.lookup_timeout);
-        if self.node.runtime.timeout(timeout, self.node.store.get(&key)).await??.is_none() {
+        if !self.node.runtime.timeout(self.lookup_timeout, self.has_stored_log(log)).await?? {
             self.node.runtime.record_event(&crate::events::CALL_FROM_OTHER_CLUSTER_REFUSED);
             return Err(IdentityError::OtherCluster(log));
         }
         stored_logs.insert_log(log);
         Ok(())
+    }
+
+    /// Any object of the log counts, as for `copied_logs`. Nothing restores a lost state of a closed log.
+    async fn has_stored_log(&self, log: LogId) -> Result<bool, StoreError> {
+        let store = &self.node.store;
+        Ok(store.get(&keys::get_log_state_key(log)).await?.is_some()
+            || !store.list_all(&keys::get_log_prefix(log), None).await?.is_empty())
     }
 
     pub(crate) fn record_confirmed_member(&self, member: &Incarnation) {

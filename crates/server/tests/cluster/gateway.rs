@@ -8,6 +8,7 @@ mod handover_triggers;
 mod idle_links;
 mod interrupted_attach;
 mod long_outage;
+mod lost_log_state;
 mod sector_size;
 mod shared_memory;
 mod snapshot_holds;
