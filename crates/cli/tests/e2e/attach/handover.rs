@@ -225,6 +225,23 @@ async fn killed_gateways_resume_before_and_after_the_handover() {
 }
 
 #[tokio::test]
+async fn logs_do_not_reveal_the_attachments_identifier() {
+    let cluster = start_cluster(1, "").await;
+    let get_id =
+        async || cluster.create_client().get_volume(VOLUME).await.unwrap().attachment.unwrap().id;
+    let source = attach_volume(&cluster, "work --socket source").await;
+    let source_id = get_id().await;
+    let incoming = attach_volume(&cluster, "work --socket incoming --incoming").await;
+    write_chunk(&incoming.connect_client().await, 0, 1).await;
+    let processes = [&cluster.servers[0].process, &source.process, &incoming.process];
+    let logs = processes.map(Process::read_stderr).concat();
+    assert!(logs.contains("an attachment was handed over"), "{logs}");
+    for id in [source_id, get_id().await] {
+        assert!(!logs.contains(&id), "{id}: {logs}");
+    }
+}
+
+#[tokio::test]
 async fn cancelled_migration_does_not_make_a_later_attach_incoming() {
     let cluster = start_cluster(1, "").await;
     let mut source = attach_volume(&cluster, "work --socket source").await;

@@ -1,0 +1,37 @@
+# An incoming gateway applied an abandoned write over a saved one
+
+**Found by** an independent test, by a model.
+
+**How it showed.** The destination of a migration wrote during a partition, and its client closed. The source continued, and saved another write to that block.
+When the partition ended, or a second migration resumed the killed gateway, that gateway took over without a client and applied the old write. A single-writer volume did not prevent it.
+The [design of the handover](handover-of-an-attachment.md) had known the smaller effect, that the continued source loses its disk.
+
+**Cause.** The write got a number and a record at once, and any retained write started the handover. The rules for abandoned writes run in the gateway, which never sees the source's writes.
+
+| Option | Verdict |
+|---|---|
+| Require that the source's write number is the one that the gateway last saw | A partition hides the source's legitimate last writes too, so a completed migration would fail. |
+| Cancel the retained write when its connection closes | A killed gateway sees no close, and neither does a resume. |
+| **Keep the write in its connection until the handover** | Chosen. It has no number, so it ends with its connection or its process. |
+| Hand the attachment back after an unwanted handover | The source has failed its requests by then. |
+
+Only the chosen one was built.
+
+**Fix.** A write of an open connection requests the handover, and its close withdraws the call. A call that has been sent can still apply, so the connection must be seen open
+after the handover too. That also covers a write that was still unread in a closed socket. `models/handover.pml` has no error in 321,584 states, and fails without either check.
+Since nothing is retained, `attach --force` on another socket has no such write to save. The state of an earlier release with such writes is not resumed unless its handover has taken place.
+
+That protects the data, but not the source's disk, and a kernel device never closes. Three further rules narrow that:
+
+- The call carries the write's age. The owner refuses it if the source has resumed writing over 1 s after that write arrived. It compares two durations, and no clock readings of different hosts.
+  Only a write after an idle second counts, and no replayed one, so a source that never stopped still loses. The gateway saves a device's arrival time with its state, within 2 s.
+- The owner makes one round trip to the store before it pauses the volume. Otherwise a call at the start of an outage sent a CAS, which cannot be withdrawn.
+- A call whose preparation takes over 5 s fails. A forwarded copy is not cancelled with its caller, and waited for the end of the outage.
+
+**Cost.** In virtual time, with a store of 50 ms, the first write takes 202 ms instead of 152 ms. With unflushed writes it stays at 202 ms. Reads behind that write on its connection wait too.
+A write that is followed by `DISC` and a close before the handover is dropped.
+
+**What remains.** The source still loses its disk to a call that the owner has accepted. A kernel device's write is applied if the owner has changed since the source's last write, or if the write
+arrived under 2 s before a kill or while no gateway ran. Its writer has had no reply, and the driver does not say when it queued the request.
+
+**Tests.** `gateway::handover_triggers`, `resumed_device_does_not_take_the_volume_from_a_continued_source`, and the mutation `write-retained-before-handover`.
