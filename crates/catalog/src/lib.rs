@@ -23,6 +23,7 @@ mod request_ids;
 mod restoration;
 mod routing;
 pub mod schedule;
+mod schedule_revision;
 mod settings;
 mod source_cache;
 pub mod tenants;
@@ -58,6 +59,7 @@ pub use precondition::Precondition;
 pub use request_ids::{check_not_refused, is_request_applied, record_request};
 pub use restoration::{RESTORE_RENEWAL_INTERVAL, RestoreDraft, is_restore_running};
 pub use routing::{Router, edit_expected_volume, edit_named_volume, edit_ownerless_volume};
+pub use schedule_revision::{ScheduleRevision, advance_schedule_revision};
 pub use settings::{NewVolume, VolumeSettings};
 pub use snapdisk_records::list_complete_index;
 pub use unrecoverable::{

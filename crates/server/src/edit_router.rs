@@ -21,6 +21,7 @@ use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{SnapshotId, VolumeId};
 use snapdisk_maintenance::{CompactionRouter, CompactionTask, Maintainer};
 use snapdisk_records::{Versioned, read_manifest};
+use snapdisk_store::Store;
 use snapdisk_volume::EditBatcher;
 use snapdisk_volume::volume::{ReleaseKind, Volume};
 use tokio::sync::Semaphore;
@@ -33,6 +34,8 @@ const MAX_SNAPSHOT_CALL_COUNT: usize = 256;
 #[derive(Clone)]
 pub(crate) struct EditRouter {
     node: Arc<Node>,
+    /// For the edits of ownerless volumes.
+    store: Store,
     membership: Arc<Membership>,
     peers: Arc<Peers>,
     volume_router: Arc<VolumeRouter>,
@@ -52,6 +55,7 @@ impl EditRouter {
     ) -> Self {
         Self {
             node: cluster.node.clone(),
+            store: cluster.node.store.clone(),
             membership: cluster.membership.clone(),
             peers: cluster.peers.clone(),
             volume_router: cluster.router.clone(),
@@ -62,6 +66,16 @@ impl EditRouter {
             creation_config,
             snapshot_call_permits: Arc::new(Semaphore::new(MAX_SNAPSHOT_CALL_COUNT)),
         }
+    }
+
+    /// Returns a router whose edits of ownerless volumes end as the requests of
+    /// [`Store::limit_retries`] do. An edit that has failed may still take effect.
+    pub fn limit_retries(self) -> Self {
+        Self { store: self.store.limit_retries(), ..self }
+    }
+
+    pub fn get_store(&self) -> &Store {
+        &self.store
     }
 }
 
@@ -147,7 +161,7 @@ impl Router for EditRouter {
         loop {
             if let Some(outcome) = edit_ownerless_volume(
                 &self.node.runtime,
-                &self.node.store,
+                &self.store,
                 &mut manifest,
                 &edit,
                 self.node.engine_config.max_snapshot_count,

@@ -14,8 +14,10 @@ use snapdisk_api::{
 };
 use snapdisk_catalog::{
     RequestStart, find_scheduled_snapshot_loss, find_volume, list_complete_index,
+    read_listed_manifest,
 };
 use snapdisk_cluster::{Cluster, Node, ServerRequest};
+use snapdisk_format::catalog::IndexEntry;
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::manifest::write_loss::{WriteLoss, WriteLossId};
@@ -437,7 +439,9 @@ impl JobRunner {
     ) -> Result<(), ApiError> {
         let (store, key) = (&self.maintainer.store, get_manifest_key(target.volume));
         let Some(mut manifest) = read_unverified_record::<Manifest>(store, &key).await? else {
-            return Ok(());
+            // This fails if the manifest was lost. Otherwise the volume is too new for a snapshot.
+            let entry = IndexEntry { name: format_target_name(target), volume: target.volume };
+            return Ok(read_listed_manifest(store, &entry).await.map(drop)?);
         };
         let version = KnownVersion::read_version(store, &manifest).await?;
         if version.is_none() {

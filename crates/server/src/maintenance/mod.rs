@@ -8,6 +8,7 @@ mod jobs;
 mod scanner;
 mod schedule;
 mod sweep;
+mod timing;
 mod visit_queue;
 mod visitor;
 
@@ -46,6 +47,7 @@ impl MaintenanceService {
         maintainer: Arc<Maintainer>,
         config: &MaintenanceConfig,
     ) -> Self {
+        let edit_router = edit_router.limit_retries();
         let job_limiter = maintainer.request_limiter.clone();
         let visits = Arc::new(VisitQueue::new(cluster.node.runtime.clone()));
         let scheduler = Arc::new(SnapshotScheduler::new(
@@ -100,6 +102,7 @@ impl MaintenanceService {
     pub async fn run_background_tasks(self: Arc<Self>) {
         tokio::join!(biased;
             self.scanner.scan_ownerless_volumes(),
+            self.scanner.sweep_after_listings(),
             self.scanner.watch_schedule(),
             self.visitor.run_visits(VisitCause::Timer, &self.scanner.scan_limiter),
             self.visitor.run_visits(VisitCause::Change, &self.job_limiter),

@@ -8,15 +8,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use snapdisk_api::{ApiError, ErrorCode};
+use snapdisk_catalog::ScheduleRevision;
 use snapdisk_cluster::{Cluster, Membership, Node, Placer};
-use snapdisk_format::catalog::{IndexEntry, SHARD_COUNT, VOLUMES_PREFIX, get_index_prefix};
+use snapdisk_format::catalog::{
+    IndexEntry, SHARD_COUNT, VOLUMES_PREFIX, get_index_prefix, get_name_group,
+};
 use snapdisk_format::keys::{ENTRY_COPIES_PREFIX, LOGS_PREFIX};
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{Feature, VolumeId};
 use snapdisk_maintenance::Target;
 use snapdisk_records::ObjectError;
-use snapdisk_runtime::RateLimiter;
-use snapdisk_store::ListedObject;
+use snapdisk_runtime::{RateLimiter, Watch};
+use snapdisk_store::{ListPage, ListedObject};
 
 use super::assignment::Assignment;
 use super::collector::BackgroundCollector;
@@ -24,7 +28,7 @@ use super::config::MaintenanceConfig;
 use super::schedule::SnapshotScheduler;
 use super::sweep::{find_logs, find_volumes, sweep_log};
 use super::visit_queue::VisitQueue;
-use super::visitor::VolumeVisitor;
+use super::visitor::{READ_TIMEOUT, VolumeVisitor};
 
 /// Each multiple of this many indexed volumes adds one scan interval to the pause between listings.
 const VOLUMES_PER_SCAN_INTERVAL: usize = 1000;
@@ -44,6 +48,8 @@ pub(super) struct IndexScanner {
     visitor: Arc<VolumeVisitor>,
     visits: Arc<VisitQueue>,
     scan_interval: Duration,
+    /// The result of the last listing, if that was complete and no sweep has followed it yet.
+    unswept_index: Watch<Option<Vec<VolumeId>>>,
     /// The visits of [`super::visit_queue::VisitCause::Timer`] share it.
     pub scan_limiter: Arc<RateLimiter>,
 }
@@ -67,28 +73,34 @@ impl IndexScanner {
             visitor,
             visits,
             scan_interval: config.scan_interval,
+            unswept_index: Watch::default(),
             scan_limiter: Arc::new(RateLimiter::new(runtime, rate)),
         }
     }
 
     pub async fn scan_ownerless_volumes(&self) {
-        let runtime = &self.node.runtime;
-        // Each server starts its sweeps elsewhere.
-        let mut cursors = [VOLUMES_PREFIX, LOGS_PREFIX, ENTRY_COPIES_PREFIX]
-            .map(|prefix| Some(format!("{prefix}{}", VolumeId(runtime.random_u64()))));
         let (mut volume_count, mut audit_cursor) = (0, VolumeId(0));
         let mut members = self.membership.get_members();
         loop {
             self.wait_for_next_listing(volume_count, &members).await;
-            (volume_count, members) = (0, self.membership.get_members());
-            let scan = async {
-                let indexed = self.scan_index().await?;
-                volume_count = indexed.len();
-                audit_cursor = self.visits.schedule_next_visits(audit_cursor, AUDITED_VOLUME_COUNT);
-                self.audit_schedules(&indexed).await;
-                self.sweep_pages(&indexed, &mut cursors).await
-            };
-            if let Err(error) = scan.await {
+            members = self.membership.get_members();
+            // An incomplete listing is repeated after one interval.
+            let indexed = self.scan_index().await;
+            volume_count = indexed.as_ref().map_or(0, Vec::len);
+            audit_cursor = self.visits.schedule_next_visits(audit_cursor, AUDITED_VOLUME_COUNT);
+            self.unswept_index.update(|unswept| *unswept = indexed);
+        }
+    }
+
+    /// Runs beside the listings, since any object that it reads can be unavailable for any time.
+    pub async fn sweep_after_listings(&self) {
+        // Each server starts its sweeps elsewhere.
+        let mut cursors = [VOLUMES_PREFIX, LOGS_PREFIX, ENTRY_COPIES_PREFIX]
+            .map(|prefix| Some(format!("{prefix}{}", VolumeId(self.node.runtime.random_u64()))));
+        loop {
+            let indexed = self.unswept_index.wait_for(Option::take).await;
+            self.audit_schedules(&indexed).await;
+            if let Err(error) = self.sweep_pages(&indexed, &mut cursors).await {
                 tracing::warn!(%error, "the maintenance scan failed");
             }
         }
@@ -118,33 +130,37 @@ impl IndexScanner {
         }
     }
 
-    /// Makes all visits due whenever the times of the scheduled snapshots have changed.
+    /// Makes the visits due whose timers have an earlier schedule of the cluster, or an earlier clock.
     pub async fn watch_schedule(&self) {
-        let mut previous = self.scheduler.read_timing();
         loop {
             self.node.runtime.sleep(self.scan_interval).await;
-            let timing = self.scheduler.read_timing();
-            if timing.differs_from(&previous) {
-                self.visits.schedule_next_visits(VolumeId(0), usize::MAX);
-                previous = timing;
-            }
+            self.visits.expire_outdated_timers(self.scheduler.read_timing());
         }
     }
 
-    /// Updates this server's share of the volumes. Returns all indexed volumes in ascending order.
-    async fn scan_index(&self) -> Result<Vec<VolumeId>, ObjectError> {
-        let (mut indexed, mut assigned) = (Vec::new(), Vec::new());
+    /// Updates this server's share of the volumes in each partition of the index that the store
+    /// serves. Returns all indexed volumes in ascending order, or `None` if a partition has failed.
+    async fn scan_index(&self) -> Option<Vec<VolumeId>> {
+        let (mut indexed, mut assigned, mut failed_groups) = (Vec::new(), Vec::new(), Vec::new());
         let mut assignment = Assignment::new(&self.node, &self.membership, &self.placer);
-        for shard in 0..SHARD_COUNT {
-            let mut cursor = None;
+        for group in 0..SHARD_COUNT {
+            let (prefix, mut cursor) = (get_index_prefix(group), None);
             loop {
-                let objects = self.list_next_page(&get_index_prefix(shard), &mut cursor).await?;
-                for entry in objects.iter().filter_map(|object| IndexEntry::parse_key(&object.key))
-                {
+                let objects = match self.list_index_page(&prefix, &mut cursor).await {
+                    Ok(objects) => objects,
+                    Err(error) => {
+                        tracing::warn!(prefix, %error, "the maintenance scan failed");
+                        failed_groups.push(group);
+                        break;
+                    }
+                };
+                for object in &objects {
+                    let Some(entry) = IndexEntry::parse_key(&object.key) else { continue };
                     indexed.push(entry.volume);
                     if assignment.is_assigned(entry.volume).await {
                         assigned.push(entry.volume);
-                        self.visits.add_listed_volume(entry);
+                        let revision = ScheduleRevision::from_index_object(object);
+                        self.visits.add_listed_volume(entry, revision);
                     }
                 }
                 if cursor.is_none() {
@@ -154,11 +170,16 @@ impl IndexScanner {
         }
         indexed.sort_unstable();
         assigned.sort_unstable();
-        self.visits.retain_volumes(|id| assigned.binary_search(&id).is_ok());
+        self.visits.retain_volumes(|id, name| {
+            assigned.binary_search(&id).is_ok() || failed_groups.contains(&get_name_group(name))
+        });
+        if !failed_groups.is_empty() {
+            return None;
+        }
         let is_indexed = |id| indexed.binary_search(&id).is_ok();
         self.collector.retain_collection_times(is_indexed);
         self.scheduler.retain_scanned_volumes(is_indexed);
-        Ok(indexed)
+        Some(indexed)
     }
 
     /// Reads one random volume of the other members' shares, and those that were overdue. So a
@@ -204,6 +225,21 @@ impl IndexScanner {
         Ok(())
     }
 
+    /// Like [`Self::list_next_page`], but has a timeout. A sweep has none, since its page can take
+    /// minutes in a bucket with many delete markers.
+    async fn list_index_page(
+        &self,
+        prefix: &str,
+        cursor: &mut Option<String>,
+    ) -> Result<Vec<ListedObject>, ApiError> {
+        self.scan_limiter.acquire_tokens(1).await;
+        let list = self.node.store.list_page(prefix, cursor.as_deref());
+        let result = self.node.runtime.timeout(READ_TIMEOUT, list).await.map_err(|timeout| {
+            ApiError::new(ErrorCode::Unavailable, format!("the listing {timeout}"))
+        })?;
+        Ok(advance_cursor(cursor, result.map_err(ObjectError::from)?))
+    }
+
     /// Sets `cursor` to `None` after the last page.
     async fn list_next_page(
         &self,
@@ -211,8 +247,11 @@ impl IndexScanner {
         cursor: &mut Option<String>,
     ) -> Result<Vec<ListedObject>, ObjectError> {
         self.scan_limiter.acquire_tokens(1).await;
-        let page = self.node.store.list_page(prefix, cursor.as_deref()).await?;
-        *cursor = page.objects.last().filter(|_| page.is_truncated).map(|last| last.key.clone());
-        Ok(page.objects)
+        Ok(advance_cursor(cursor, self.node.store.list_page(prefix, cursor.as_deref()).await?))
     }
+}
+
+fn advance_cursor(cursor: &mut Option<String>, page: ListPage) -> Vec<ListedObject> {
+    *cursor = page.objects.last().filter(|_| page.is_truncated).map(|last| last.key.clone());
+    page.objects
 }

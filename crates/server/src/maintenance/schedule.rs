@@ -11,17 +11,16 @@ use snapdisk_catalog::{Edit, Router};
 use snapdisk_cluster::{Cluster, Node, SettingsManager, VolumeTasks};
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::write_loss::Committer;
-use snapdisk_format::manifest::{CollectionRecord, Manifest, Schedule, VolumeState};
+use snapdisk_format::manifest::{CollectionRecord, Manifest, VolumeState};
 use snapdisk_format::{Feature, VolumeId};
 use snapdisk_records::{KnownVersion, ManifestCommit, ObjectError, Versioned};
 use snapdisk_runtime::Instant;
 
+use super::timing::{MAX_CLOCK_STEP, ScheduleTiming};
 use crate::edit_router::EditRouter;
 
 const MAX_CONCURRENT_OWNED_SCHEDULES: usize = 4;
 pub(super) const SCHEDULE_SLOT_TIMEOUT: Duration = Duration::from_secs(5);
-/// A smaller step of the wall clock is an ordinary correction.
-const MAX_CLOCK_STEP: Duration = Duration::from_secs(60);
 const EXPIRY_SUSPENSION: Duration = Duration::from_secs(24 * 3600);
 
 /// The expired snapshots that free no space are dropped together once there are this many.
@@ -31,21 +30,6 @@ const MAX_EXPIRY_BATCH_SIZE: usize = 64;
 pub(super) fn compute_garbage_digest(node: &Node, manifest: &Manifest) -> u64 {
     let batch_size = MAX_EXPIRY_BATCH_SIZE.min(node.engine_config.max_snapshot_count / 100);
     manifest.compute_garbage_digest(batch_size)
-}
-
-/// The inputs that determine the times of all scheduled snapshots on the monotonic clock.
-pub(super) struct ScheduleTiming {
-    cluster_schedule: Schedule,
-    instant: Instant,
-    unix_time: Duration,
-}
-
-impl ScheduleTiming {
-    pub fn differs_from(&self, earlier: &Self) -> bool {
-        let expected_time = earlier.unix_time + (self.instant - earlier.instant);
-        self.cluster_schedule != earlier.cluster_schedule
-            || self.unix_time.abs_diff(expected_time) > MAX_CLOCK_STEP
-    }
 }
 
 /// Compares the wall clock with the monotonic clock. A clock that kept jumping to new periods
@@ -140,18 +124,6 @@ impl SnapshotScheduler {
         (interval_seconds > 0).then(|| Duration::from_secs(interval_seconds))
     }
 
-    /// Returns the time until the first run that follows `earlier_unix_time`, or `None` without a schedule.
-    pub fn get_time_to_next_run(
-        &self,
-        manifest: &Manifest,
-        earlier_unix_time: Duration,
-    ) -> Option<Duration> {
-        let schedule = self.settings.get_cluster_schedule();
-        let state = ScheduleState::new(manifest, schedule, earlier_unix_time.as_secs())?;
-        let run_time = Duration::from_secs(state.find_next_run_time());
-        Some(run_time.saturating_sub(self.node.runtime.get_unix_time()))
-    }
-
     /// Independent of the collections, since a compaction may take many snapshot intervals.
     pub async fn run_owned_schedules(self: &Arc<Self>) {
         let mut tasks = VolumeTasks::new(
@@ -193,11 +165,15 @@ impl SnapshotScheduler {
 
     /// Returns the edit that brings the volume's scheduled snapshots up to date, if one is needed.
     pub fn plan_schedule(&self, manifest: &Manifest) -> Option<Edit> {
-        let unix_time = self.node.runtime.get_unix_time();
-        let is_expiry_enabled = self.clock.lock().check_reading(self.node.runtime.now(), unix_time)
+        self.plan_schedule_at(manifest, self.read_timing())
+    }
+
+    /// Like [`Self::plan_schedule`], for a `timing` that has just been read.
+    pub fn plan_schedule_at(&self, manifest: &Manifest, timing: ScheduleTiming) -> Option<Edit> {
+        let ScheduleTiming { cluster_schedule, instant, unix_time } = timing;
+        let is_expiry_enabled = self.clock.lock().check_reading(instant, unix_time)
             && (manifest.schedule.is_some() || self.settings.is_cluster_retention_confirmed());
-        let (cluster_schedule, unix_seconds) =
-            (self.settings.get_cluster_schedule(), unix_time.as_secs());
+        let unix_seconds = unix_time.as_secs();
         let state = ScheduleState::new(manifest, cluster_schedule, unix_seconds)?;
         let store_unix_seconds = self.node.store.get_response_date(&get_manifest_key(manifest.id));
         let has_work = state.is_snapshot_due()
@@ -243,7 +219,7 @@ impl SnapshotScheduler {
         next: Manifest,
         version: KnownVersion,
     ) -> Result<Option<KnownVersion>, ObjectError> {
-        let Node { runtime, store, .. } = &*self.node;
+        let (runtime, store) = (&self.node.runtime, self.edit_router.get_store());
         let has_new_snapshot = next.last_snapshot_id != manifest.last_snapshot_id;
         let commit =
             ManifestCommit::prepare(manifest, next, runtime.random_u64(), Committer::NonOwner)?;

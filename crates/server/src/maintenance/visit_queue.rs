@@ -1,12 +1,17 @@
 //! This server's share of the volumes, ordered by the time of each one's next visit.
+//!
+//! A timer can last for a day, so it records its [`TimerInputs`], and expires once they are outdated.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use snapdisk_catalog::ScheduleRevision;
 use snapdisk_format::VolumeId;
 use snapdisk_format::catalog::IndexEntry;
 use snapdisk_records::KnownVersion;
 use snapdisk_runtime::{Instant, Runtime, Watch};
+
+use super::timing::ScheduleTiming;
 
 /// Each cause has its own order and its own rate limit, so a backlog of one does not delay the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,8 +22,17 @@ pub(super) enum VisitCause {
     Change,
 }
 
+/// What a visit has computed a timer from.
+#[derive(Clone, Copy)]
+pub(super) struct TimerInputs {
+    /// It was listed before the read of the manifest.
+    pub revision: ScheduleRevision,
+    pub timing: ScheduleTiming,
+}
+
 pub(super) struct Visit {
     pub entry: IndexEntry,
+    pub revision: ScheduleRevision,
     /// A listing of the index has contained the volume since its previous visit.
     pub is_listed: bool,
     pub known_version: Option<KnownVersion>,
@@ -29,6 +43,10 @@ struct TrackedVolume {
     name: String,
     /// By [`VisitCause`]. A volume without a timer is visited after the next listing.
     visit_times: [Option<Instant>; 2],
+    /// Those of the last visit that has set a timer.
+    timer_inputs: Option<TimerInputs>,
+    /// From the last listing.
+    revision: ScheduleRevision,
     is_listed: bool,
     known_version: Option<KnownVersion>,
 }
@@ -82,6 +100,7 @@ impl QueueState {
         let volume = self.cancel_visits(id)?;
         Some(Visit {
             entry: IndexEntry { name: volume.name.clone(), volume: id },
+            revision: volume.revision,
             is_listed: std::mem::take(&mut volume.is_listed),
             known_version: volume.known_version.take(),
         })
@@ -98,14 +117,30 @@ impl VisitQueue {
         Self { runtime, state: Watch::default() }
     }
 
-    /// Adds an entry of a listing. Its visit is due at once unless it has a timer.
-    pub fn add_listed_volume(&self, entry: IndexEntry) {
+    /// Adds an entry of a listing. Its visit is due at once unless it has a timer for `revision`.
+    pub fn add_listed_volume(&self, entry: IndexEntry, revision: ScheduleRevision) {
         let (id, now) = (entry.volume, self.runtime.now());
         self.state.update(|state| {
             let volume = state.track_volume(entry);
-            volume.is_listed = true;
-            if volume.visit_times[VisitCause::Timer as usize].is_none() {
+            (volume.is_listed, volume.revision) = (true, revision);
+            if volume.visit_times[VisitCause::Timer as usize].is_none()
+                || volume.timer_inputs.is_some_and(|inputs| inputs.revision != revision)
+            {
                 state.schedule_visit(id, VisitCause::Timer, now);
+            }
+        });
+    }
+
+    /// Makes the visits due whose timers were computed from another timing than `current`.
+    pub fn expire_outdated_timers(&self, current: ScheduleTiming) {
+        self.state.update(|state| {
+            let is_outdated = |&(_, volume): &(&VolumeId, &TrackedVolume)| {
+                volume.visit_times[VisitCause::Timer as usize].is_some()
+                    && volume.timer_inputs.is_some_and(|it| current.differs_from(&it.timing))
+            };
+            let ids: Vec<_> = state.volumes.iter().filter(is_outdated).map(|(&id, _)| id).collect();
+            for id in ids {
+                state.schedule_visit(id, VisitCause::Timer, current.instant);
             }
         });
     }
@@ -118,11 +153,11 @@ impl VisitQueue {
         });
     }
 
-    /// Removes the volumes that `is_kept` rejects, except those with a reported change.
-    pub fn retain_volumes(&self, is_kept: impl Fn(VolumeId) -> bool) {
+    /// Removes the volumes whose identifier and name `is_kept` rejects, except those with a reported change.
+    pub fn retain_volumes(&self, is_kept: impl Fn(VolumeId, &str) -> bool) {
         let mut state = self.state.lock();
         let is_removed = |&(&id, volume): &(&VolumeId, &TrackedVolume)| {
-            !is_kept(id) && volume.visit_times[VisitCause::Change as usize].is_none()
+            !is_kept(id, &volume.name) && volume.visit_times[VisitCause::Change as usize].is_none()
         };
         let ids: Vec<_> = state.volumes.iter().filter(is_removed).map(|(&id, _)| id).collect();
         ids.into_iter().for_each(|id| state.remove_volume(id));
@@ -140,6 +175,17 @@ impl VisitQueue {
     pub fn schedule_visit(&self, id: VolumeId, delay: Duration) {
         let time = self.runtime.now() + delay;
         self.state.update(|state| state.schedule_visit(id, VisitCause::Timer, time));
+    }
+
+    /// Like [`Self::schedule_visit`], for a `delay` that is valid only while `inputs` are current.
+    pub fn set_timer(&self, id: VolumeId, delay: Duration, inputs: TimerInputs) {
+        let time = self.runtime.now() + delay;
+        self.state.update(|state| {
+            if let Some(volume) = state.volumes.get_mut(&id) {
+                volume.timer_inputs = Some(inputs);
+            }
+            state.schedule_visit(id, VisitCause::Timer, time);
+        });
     }
 
     /// Like [`Self::schedule_visit`], but leaves a volume without a timer to the next listing.

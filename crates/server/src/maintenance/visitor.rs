@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use snapdisk_api::ApiError;
+use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_catalog::has_recent_write_loss;
 use snapdisk_cluster::{Cluster, Node, Placement, Placer, VolumeRouter, VolumeTasks};
 use snapdisk_format::keys::get_manifest_key;
@@ -19,9 +19,11 @@ use snapdisk_runtime::RateLimiter;
 use super::collector::BackgroundCollector;
 use super::config::MaintenanceConfig;
 use super::schedule::{SCHEDULE_SLOT_TIMEOUT, SnapshotScheduler};
-use super::visit_queue::{Visit, VisitCause, VisitQueue};
+use super::visit_queue::{TimerInputs, Visit, VisitCause, VisitQueue};
 
 const MAX_CONCURRENT_VISITS: usize = 32;
+/// For one manifest, or one page of the index. A later visit or listing repeats the read.
+pub(super) const READ_TIMEOUT: Duration = Duration::from_secs(30);
 /// The verified read, the commit with its version record, and the copy of the snapshots.
 const REQUESTS_PER_SCHEDULE_EDIT: u64 = 7;
 
@@ -79,9 +81,14 @@ impl VolumeVisitor {
     pub async fn scan_manifest(
         &self,
         id: VolumeId,
-    ) -> Result<Option<Versioned<Manifest>>, ObjectError> {
+    ) -> Result<Option<Versioned<Manifest>>, ApiError> {
         let key = get_manifest_key(id);
-        let manifest = match read_unverified_record::<Manifest>(&self.node.store, &key).await {
+        // The stalled reads of a shard in an outage must not use up the tasks of the visits.
+        let read = read_unverified_record::<Manifest>(&self.node.store, &key);
+        let result = self.node.runtime.timeout(READ_TIMEOUT, read).await.map_err(|timeout| {
+            ApiError::new(ErrorCode::Unavailable, format!("the read of {key} {timeout}"))
+        })?;
+        let manifest = match result {
             Err(ObjectError::Corrupt { .. }) => None,
             result => result?,
         };
@@ -110,8 +117,11 @@ impl VolumeVisitor {
             if visit.is_listed {
                 self.collector.enqueue_if_due(&manifest);
             }
+        } else if manifest.state == VolumeState::Creating {
+            // A draft gets no timer, since it lacks the schedule that the volume will have.
+            self.collector.enqueue_if_due(&manifest);
         } else {
-            self.maintain_ownerless_volume(manifest, visit.known_version, limiter).await?;
+            self.maintain_ownerless_volume(manifest, visit, limiter).await?;
         }
         Ok(())
     }
@@ -119,13 +129,13 @@ impl VolumeVisitor {
     async fn maintain_ownerless_volume(
         &self,
         manifest: Versioned<Manifest>,
-        mut known_version: Option<KnownVersion>,
+        Visit { revision, mut known_version, .. }: Visit,
         limiter: &RateLimiter,
     ) -> Result<(), ApiError> {
         let (id, store) = (manifest.id, &self.node.store);
         let last_collection = self.collector.find_last_collection(&manifest);
-        let unix_time = self.node.runtime.get_unix_time();
-        let edit = self.scheduler.plan_schedule(&manifest);
+        let timing = self.scheduler.read_timing();
+        let edit = self.scheduler.plan_schedule_at(&manifest, timing);
         // The record normally joins the next scheduled snapshot. Without one, it gets its own commit.
         let is_record_overdue = last_collection.is_some_and(|record| {
             manifest.last_collection != Some(record)
@@ -162,12 +172,16 @@ impl VolumeVisitor {
         // After the edit, so that one collection covers it too.
         let delays = [
             self.collector.enqueue_if_due(&manifest),
-            self.scheduler.get_time_to_next_run(committed.as_ref().unwrap_or(&manifest), unix_time),
+            timing.get_time_to_next_run(
+                committed.as_ref().unwrap_or(&manifest),
+                self.node.runtime.now(),
+            ),
         ];
         self.visits.set_known_version(id, known_version);
         // Without reports, or with a loss that has to age, each listing has to be followed by a visit.
         if store.is_feature_active(Feature::ChangeReports) && !has_recent_write_loss(&manifest) {
-            self.visits.schedule_visit(id, delays.into_iter().flatten().fold(delay, Duration::min));
+            let delay = delays.into_iter().flatten().fold(delay, Duration::min);
+            self.visits.set_timer(id, delay, TimerInputs { revision, timing });
         }
         Ok(())
     }

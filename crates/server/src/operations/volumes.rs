@@ -9,7 +9,9 @@ use snapdisk_api::{
 use snapdisk_catalog::{self as catalog, Precondition, UnsavedWrites, UserEdit};
 use snapdisk_cluster::durability::encode_durability;
 use snapdisk_format::catalog::IndexEntry;
-use snapdisk_format::manifest::{Manifest, RequestResult, Schedule, SectorSize, SectorSizeRecord};
+use snapdisk_format::manifest::{
+    Manifest, RequestResult, Schedule, SectorSize, SectorSizeRecord, VolumeState,
+};
 use snapdisk_records::{Versioned, read_manifest};
 
 use super::VolumeOperations;
@@ -223,17 +225,23 @@ impl VolumeOperations {
         let is_schedule_edit = matches!(edit, UserEdit::SetSchedule(_));
         let (id, _) = self.apply_user_edit(request_id, name, edit).await?;
         let manifest = read_manifest(&self.node.store, id).await?;
-        // The maintaining server's timer has the previous schedule. The report precedes the reply,
-        // since a queued report is lost if this server or the volume's owner stops.
-        if is_schedule_edit {
-            let entry = IndexEntry { name: manifest.name.clone(), volume: id };
-            Box::pin(self.change_sender.send_changes(vec![entry])).await;
+        if is_schedule_edit && manifest.state == VolumeState::Ready {
+            Box::pin(self.announce_schedule(&manifest)).await?;
         }
         // A change of the durability class releases the volume.
         if manifest.owner.is_none() {
             self.resume_loss_aging(&manifest).await;
         }
         Ok(self.describe_result(&manifest, request_id).await)
+    }
+
+    /// The maintaining server's timer has the previous schedule. A report replaces it soon, and the
+    /// next listing does if the report misses that server.
+    async fn announce_schedule(&self, manifest: &Manifest) -> Result<(), ApiError> {
+        let entry = IndexEntry { name: manifest.name.clone(), volume: manifest.id };
+        catalog::advance_schedule_revision(&self.node.runtime, &self.node.store, &entry).await?;
+        self.change_sender.send_changes(vec![entry]).await;
+        Ok(())
     }
 
     pub(super) async fn describe_result(
