@@ -2,12 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use snapdisk_api::{ApiError, ErrorCode, RestoreBackupReport, RestoreBackupRequest, validate_name};
 use snapdisk_format::VolumeId;
 use snapdisk_format::cluster::Settings;
 use snapdisk_format::manifest::RestoreOrigin;
-use snapdisk_records::ObjectError;
 
 use crate::Context;
 use crate::dispatch::{
@@ -84,8 +82,7 @@ pub async fn restore_backup<F: Future<Output = Result<Vec<String>, ApiError>>>(
     let keeps_names = request.new_name.as_ref().is_none_or(|name| names.contains(name));
     if is_other_cluster && keeps_names && !pending.is_empty() {
         let id = *client_marker.insert(context.runtime.random_u64());
-        let key = RestoreOrigin::get_client_marker_key(id);
-        context.store.create_immutable(&key, Bytes::new()).await.map_err(ObjectError::from)?;
+        snapdisk_catalog::create_client_marker(&context.store, id).await?;
         restorer.report.needs_export_reset = true;
     }
     restorer.restore_volumes(&pending, client_marker).await?;

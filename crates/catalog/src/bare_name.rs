@@ -3,9 +3,12 @@
 use std::fmt;
 use std::time::Duration;
 
+use futures::future::{join, try_join};
 use snapdisk_format::ExportToken;
 use snapdisk_format::envelope::Record;
-use snapdisk_format::export::{ExportRecord, compute_snapshot_token, get_export_record_key};
+use snapdisk_format::export::{
+    ExportRecord, compute_snapshot_token, get_export_marker_key, get_export_record_key,
+};
 use snapdisk_format::manifest::Manifest;
 use snapdisk_model::{CatalogError, RequestId, validate_name};
 use snapdisk_records::{
@@ -15,8 +18,9 @@ use snapdisk_runtime::{Backoff, Runtime};
 use snapdisk_store::Store;
 
 use crate::errors::convert_store_error;
+use crate::filter_index::create_empty_objects;
 use crate::request_ids::{check_refused_ids, push_request_id};
-use crate::{find_snapshot, find_volume};
+use crate::{find_required_reset_id, find_snapshot, find_volume};
 
 /// More than the servers of a cluster, so it is reached only if some of them have crashed.
 const MAX_REGISTRATION_COUNT: usize = 4096;
@@ -55,8 +59,42 @@ impl BareName {
         Ok(manifest.get_content_token())
     }
 
-    /// A damaged record stands for a lost client of unknown content, so a reset replaces it.
-    pub async fn read_record(&self, store: &Store) -> Result<StoredExportRecord, CatalogError> {
+    /// A corrupt or lost record stands for a lost client of unknown content, so a reset replaces it.
+    pub async fn read_record(
+        &self,
+        runtime: &Runtime,
+        store: &Store,
+    ) -> Result<StoredExportRecord, CatalogError> {
+        match try_join(self.read_stored_record(store), self.has_marker(store)).await? {
+            (None, true) => Box::pin(self.replace_lost_record(runtime, store)).await.map(Some),
+            (stored, _) => Ok(stored),
+        }
+    }
+
+    /// The creation fails if the record was only created after its read, and before the marker's.
+    async fn replace_lost_record(
+        &self,
+        runtime: &Runtime,
+        store: &Store,
+    ) -> Result<Versioned<ExportRecord>, CatalogError> {
+        let replacement = ExportRecord { has_lost_client: true, ..ExportRecord::default() };
+        Ok(match self.swap_record(runtime, store, &None, replacement).await? {
+            SwapOutcome::Applied(record) => {
+                tracing::warn!(
+                    key = self.get_record_key(),
+                    "the record of export name {self} is lost"
+                );
+                record
+            }
+            SwapOutcome::Superseded(record) => record,
+        })
+    }
+
+    async fn has_marker(&self, store: &Store) -> Result<bool, CatalogError> {
+        Ok(store.get(&self.get_marker_key()).await.map_err(convert_store_error)?.is_some())
+    }
+
+    async fn read_stored_record(&self, store: &Store) -> Result<StoredExportRecord, CatalogError> {
         let key = self.get_record_key();
         match read_record(store, &key).await {
             Err(ObjectError::Corrupt { .. }) => {}
@@ -92,7 +130,13 @@ impl BareName {
                 record.registration_ids.push(registration_id);
             }
         };
-        self.edit_record(runtime, store, known, add).await
+        let edit = self.edit_record(runtime, store, known, add);
+        let (stored, has_marker) = join(edit, self.has_marker(store)).await;
+        let stored = stored?;
+        if !has_marker? {
+            create_empty_objects(store, &[self.get_marker_key()]).await?;
+        }
+        Ok(stored)
     }
 
     /// Records that the connections of `registration_id` have ended, unless a reset has removed it.
@@ -125,14 +169,17 @@ impl BareName {
     ) -> Result<(), CatalogError> {
         loop {
             // In this order, the manifest is at least as new as any that the clients have seen.
-            let stored = self.read_record(store).await?;
+            let stored = self.read_record(runtime, store).await?;
             let manifest = find_volume(store, &self.volume).await;
             let mut next = stored.as_deref().cloned().unwrap_or_default();
             let archive = RequestArchive { store, scope: &self.volume };
             let stored_ids = next.request_ids.clone();
             archive.check_request(&[&stored_ids], request_id).await?;
             let was_refused = next.refused_request_ids.contains(&request_id.0);
-            let origin = manifest.as_ref().ok().and_then(|found| found.restored_from);
+            let reset_id = match &manifest {
+                Ok(manifest) => find_required_reset_id(store, copy_id, manifest).await?,
+                Err(_) => copy_id,
+            };
             let result = match manifest.and_then(|found| self.find_content_token(&found)) {
                 Err(error @ CatalogError::NotFound(_)) if next.is_unused() => Err(error),
                 Err(CatalogError::NotFound(_)) => Ok(None),
@@ -153,7 +200,7 @@ impl BareName {
                 Err(_) => push_request_id(&mut next.refused_request_ids, request_id),
             }
             if result.is_ok() {
-                next.reset_copy_id = copy_id.or(origin.and_then(|origin| origin.client_marker));
+                next.reset_copy_id = reset_id;
             }
             let ExportRecord { request_ids, refused_request_ids, .. } = &mut next;
             push_request_id(request_ids, request_id);
@@ -169,6 +216,10 @@ impl BareName {
 
     fn get_record_key(&self) -> String {
         get_export_record_key(&self.volume, self.snapshot.as_deref())
+    }
+
+    fn get_marker_key(&self) -> String {
+        get_export_marker_key(&self.volume, self.snapshot.as_deref())
     }
 
     /// Returns a stored record that the idempotent `edit` leaves unchanged.
@@ -193,7 +244,7 @@ impl BareName {
                 SwapOutcome::Superseded(record) if is_first_conflict => Some(record),
                 SwapOutcome::Superseded(_) => {
                     backoff.sleep_with_jitter(runtime).await;
-                    self.read_record(store).await?
+                    self.read_record(runtime, store).await?
                 }
             };
             runtime.mark_coverage("export_record_superseded");

@@ -30,6 +30,7 @@ pub struct ExportRecord {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub refused_request_ids: Vec<u64>,
     /// The copy of the bucket, or the restore of a backup, whose unknown clients the last reset has excluded.
+    /// For both, it is the XOR of their identifiers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reset_copy_id: Option<u64>,
 }
@@ -54,8 +55,16 @@ impl ExportRecord {
 }
 
 pub fn get_export_record_key(volume_name: &str, snapshot_name: Option<&str>) -> String {
-    let suffix = snapshot_name.map_or("head".to_owned(), |name| format!("snapshot-{name}"));
-    format!("exports/{volume_name}/{suffix}")
+    format!("exports/{volume_name}/{}", format_export_suffix(snapshot_name))
+}
+
+/// An empty object that follows the first client's registration, and so exposes a lost record.
+pub fn get_export_marker_key(volume_name: &str, snapshot_name: Option<&str>) -> String {
+    format!("exports/{volume_name}/used-{}", format_export_suffix(snapshot_name))
+}
+
+fn format_export_suffix(snapshot_name: Option<&str>) -> String {
+    snapshot_name.map_or("head".to_owned(), |name| format!("snapshot-{name}"))
 }
 
 impl Manifest {

@@ -27,7 +27,6 @@ mod memory_limit;
 mod operations;
 mod peer;
 mod quota_router;
-mod restored_exports;
 mod server;
 mod statistics;
 mod tenants;

@@ -26,8 +26,8 @@ impl RestoreOrigin {
         (self.backup, self.volume) == (other.backup, other.volume)
     }
 
-    pub fn get_client_marker_key(id: u64) -> String {
-        format!("{CLIENT_MARKER_PREFIX}{id:016x}")
+    pub fn get_client_marker_keys(id: u64) -> [String; 2] {
+        ["", "-copy"].map(|suffix| format!("{CLIENT_MARKER_PREFIX}{id:016x}{suffix}"))
     }
 }
 

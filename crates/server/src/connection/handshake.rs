@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use snapdisk_api::{Access, ApiError, ErrorCode, Grant, PageRequest, VolumeFilter};
 use snapdisk_blockmap::reader::SnapshotReader;
-use snapdisk_catalog::{BareName, find_content_source, find_snapshot};
+use snapdisk_catalog::{BareName, find_content_source, find_required_reset_id, find_snapshot};
 use snapdisk_cluster::{ConnectionId, Node, Phase};
 use snapdisk_format::manifest::Manifest;
 use snapdisk_nbd::option::ReplyType;
@@ -29,7 +29,6 @@ use crate::admission::{CallAdmission, CallSubject};
 use crate::export_uri::format_export_uri;
 use crate::grant_scope::GrantScope;
 use crate::listing::VolumeLister;
-use crate::restored_exports::find_unreset_restore;
 
 /// LIST stops after this many names, because each costs a store request.
 const MAX_LISTED_COUNT: usize = 1000;
@@ -201,12 +200,12 @@ impl ClientService {
             let is_last_attempt = self.node.runtime.now() >= deadline;
             let (manifest, record) = futures::try_join!(
                 find_content_source(&self.node.store, name.volume, name.snapshot),
-                bare_name.read_record(&self.node.store)
+                bare_name.read_record(&self.node.runtime, &self.node.store)
             )?;
             let content_token = bare_name.find_content_token(&manifest)?;
             let copy_id = self.context.cluster.bucket_copy.find_unreset_copy().await?;
-            let copy_id = copy_id.or(find_unreset_restore(&self.node.store, &manifest).await?);
-            if copy_id.is_some() && record.as_ref().is_none_or(|it| it.reset_copy_id != copy_id) {
+            let reset_id = find_required_reset_id(&self.node.store, copy_id, &manifest).await?;
+            if reset_id.is_some() && record.as_ref().is_none_or(|it| it.reset_copy_id != reset_id) {
                 let cause = "the volume is in a restored or cloned copy (`snapdisk volume \
                              reset-export --after-restore` accepts all names), so a client of other \
                              content may reconnect";

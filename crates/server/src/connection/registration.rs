@@ -106,7 +106,7 @@ impl ClientRegistry {
             // A failed request may have taken effect.
             let known = match added {
                 Ok(stored) => stored,
-                Err(_) => name.read_record(store).await?,
+                Err(_) => name.read_record(runtime, store).await?,
             };
             name.remove_registration(runtime, store, known, id, has_lost_client).await
         };

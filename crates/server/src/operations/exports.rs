@@ -1,7 +1,7 @@
 //! The export names of volumes and snapshots.
 
 use snapdisk_api::{ApiError, RequestId, ResetExportRequest};
-use snapdisk_catalog::{BareName, find_volume, is_access_scoped};
+use snapdisk_catalog::{BareName, find_volume, is_access_scoped, reset_restored_exports};
 
 use super::VolumeOperations;
 
@@ -25,7 +25,7 @@ impl VolumeOperations {
 
     /// Permits the names that are refused only because the bucket is a copy, or a backup was restored.
     pub async fn reset_exports_after_restore(&self) -> Result<(), ApiError> {
-        crate::restored_exports::reset_restored_exports(&self.node.store).await?;
+        reset_restored_exports(&self.node.store).await?;
         Ok(self.bucket_copy.reset_unknown_clients().await?)
     }
 }

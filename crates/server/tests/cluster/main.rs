@@ -38,6 +38,7 @@ mod repeated_requests;
 mod replica_sets;
 mod replicated_commits;
 mod replicated_takeover;
+mod restored_exports;
 mod schedule_timers;
 mod settings;
 mod shard_outage;

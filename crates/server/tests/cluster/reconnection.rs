@@ -227,6 +227,25 @@ fn bare_name_with_a_damaged_record_is_refused_until_a_reset() {
 }
 
 #[test]
+fn bare_name_with_a_lost_record_is_refused_until_a_reset() {
+    for (export_name, snapshot) in [(VOLUME, None), ("v0@s", Some("s"))] {
+        run_cluster(1, async |cluster| {
+            cluster.create_volume(VOLUME).await;
+            create_snapshot(cluster).await;
+            // This client sends no DISC.
+            drop(cluster.connect(0, export_name).await);
+            cluster.sleep(1.0).await;
+            cluster.store.delete(&[get_export_record_key(VOLUME, snapshot)]).await.unwrap();
+            replace_volume(cluster).await;
+            create_snapshot(cluster).await;
+            expect_refusal(cluster, export_name).await;
+            reset_export(cluster, create_request_id(cluster), snapshot).await;
+            expect_value(cluster, export_name, 0).await;
+        });
+    }
+}
+
+#[test]
 fn concurrent_connections_share_the_registration_of_their_server() {
     const CONNECTION_COUNT: usize = 600;
     run_cluster(3, async |cluster| {
