@@ -75,6 +75,8 @@ pub enum UserEdit {
     Configure(VolumeSettings),
     /// The index entries of the new labels must exist.
     SetLabels(LabelChanges),
+    /// [`Self::Configure`] and [`Self::SetLabels`] in one commit. Needs `Feature::LabeledUpdates`.
+    ConfigureWithLabels(VolumeSettings, LabelChanges),
     Restore {
         snapshot: String,
         unsaved_writes: UnsavedWrites,
@@ -136,17 +138,27 @@ impl Edit {
         )
     }
 
+    pub(crate) fn find_settings(&self) -> Option<(RequestId, VolumeSettings)> {
+        match *self {
+            Edit::User(
+                id,
+                UserEdit::Configure(settings) | UserEdit::ConfigureWithLabels(settings, _),
+            ) => Some((id, settings)),
+            _ => None,
+        }
+    }
+
     /// An epoch has one log, so an owner must commit such an edit together with its release.
     pub fn changes_durability(&self, manifest: &Manifest) -> bool {
-        let Edit::User(request_id, UserEdit::Configure(settings)) = self else { return false };
+        let Some((request_id, settings)) = self.find_settings() else { return false };
         settings.durability.is_some_and(|durability| durability != manifest.settings.durability)
-            && !is_request_applied(manifest, *request_id)
+            && !is_request_applied(manifest, request_id)
     }
 
     /// Clients and gateways read that setting only when they connect, so an owner must commit such an
     /// edit together with the release of an unused volume.
     pub fn changes_single_writer(&self, manifest: &Manifest) -> bool {
-        matches!(self, Edit::User(_, UserEdit::Configure(settings)) if settings.changes_single_writer(manifest))
+        self.find_settings().is_some_and(|(_, settings)| settings.changes_single_writer(manifest))
     }
 
     /// Returns the edit to apply instead, if damage prevents a checkpoint and the user permits that.
@@ -306,14 +318,12 @@ impl UserEdit {
             &UserEdit::Delete { with_snapshots, force } => {
                 delete_volume(manifest, with_snapshots, force)?;
             }
-            UserEdit::Configure(settings) => {
-                settings.check_attachment(manifest)?;
-                if settings.changes_single_writer(manifest) && manifest.attachment.is_some() {
-                    return Err(create_in_use_error(&manifest.name));
-                }
-                settings.apply(manifest);
-            }
+            &UserEdit::Configure(settings) => configure_volume(manifest, settings)?,
             UserEdit::SetLabels(changes) => apply_label_changes(manifest, changes)?,
+            UserEdit::ConfigureWithLabels(settings, changes) => {
+                configure_volume(manifest, *settings)?;
+                apply_label_changes(manifest, changes)?;
+            }
             UserEdit::RecordMove => {}
         }
         Ok(None)
@@ -327,6 +337,15 @@ fn update_newest_snapshot(
     let snapshot = manifest.snapshots.last_mut()?;
     update(snapshot);
     Some(snapshot.clone())
+}
+
+fn configure_volume(manifest: &mut Manifest, settings: VolumeSettings) -> Result<(), CatalogError> {
+    settings.check_attachment(manifest)?;
+    if settings.changes_single_writer(manifest) && manifest.attachment.is_some() {
+        return Err(create_in_use_error(&manifest.name));
+    }
+    settings.apply(manifest);
+    Ok(())
 }
 
 fn resize_volume(manifest: &mut Manifest, size_bytes: u64) -> Result<(), CatalogError> {

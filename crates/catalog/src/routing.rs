@@ -97,8 +97,7 @@ impl Edit {
     pub fn needs_unused_volume(&self) -> bool {
         match self {
             Edit::User(_, UserEdit::Restore { .. } | UserEdit::Delete { force: false, .. }) => true,
-            Edit::User(_, UserEdit::Configure(settings)) => settings.is_single_writer.is_some(),
-            _ => false,
+            _ => self.find_settings().is_some_and(|(_, it)| it.is_single_writer.is_some()),
         }
     }
 }

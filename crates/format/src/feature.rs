@@ -34,6 +34,8 @@ pub enum Feature {
     AttachedForks,
     /// Tenants, labels and [`crate::manifest::Manifest::io_totals`].
     Tenants,
+    /// The edit that changes the settings and the labels of a volume in one commit.
+    LabeledUpdates,
     /// The calls of an incoming gateway, and a change of the attachment without a checkpoint.
     Handover,
     /// [`crate::manifest::CleanEnds::earlier_handovers`].
@@ -87,6 +89,7 @@ impl Feature {
             Self::PeerConfirmation => 4,
             Self::AttachedForks => 4,
             Self::Tenants => 4,
+            Self::LabeledUpdates => 5,
             Self::Handover => 4,
             Self::EarlierHandovers | Self::ReversibleExpiry => 5,
         }

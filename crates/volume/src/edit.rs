@@ -91,6 +91,7 @@ pub(crate) fn choose_update_kind(edit: &Edit) -> UpdateKind {
             | UserEdit::SetSchedule(_)
             | UserEdit::SetLabels(_)
             | UserEdit::Configure(_)
+            | UserEdit::ConfigureWithLabels(..)
             | UserEdit::RecordMove,
         )
         | Edit::RefuseRequest(_)

@@ -68,6 +68,7 @@ impl QuotaRequest {
             | UserEdit::SetSchedule(_)
             | UserEdit::SetLabels(_)
             | UserEdit::Configure(_)
+            | UserEdit::ConfigureWithLabels(..)
             | UserEdit::RecordMove => return Ok(None),
         };
         Ok(Self::new(manifest, Some(*request_id), target))

@@ -72,12 +72,7 @@ impl VolumeOperations {
         if labels.is_empty() {
             return self.edit_and_describe(request_id, name, UserEdit::Configure(settings)).await;
         }
-        if settings != VolumeSettings::default() {
-            // A manifest records a request once, so the first of the two commits has its own identifier.
-            let first_id = RequestId(request_id.0 ^ 1);
-            self.edit_and_describe(first_id, name, UserEdit::Configure(settings)).await?;
-        }
-        Box::pin(self.set_labels(request_id, name, labels)).await
+        Box::pin(self.set_labels(request_id, name, labels, settings)).await
     }
 
     /// Refuses the request until `feature` is active. `description` names it in the error.

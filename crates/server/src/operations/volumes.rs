@@ -228,11 +228,19 @@ impl VolumeOperations {
         if is_schedule_edit && manifest.state == VolumeState::Ready {
             Box::pin(self.announce_schedule(&manifest)).await?;
         }
+        Ok(self.describe_edited_volume(&manifest, request_id).await)
+    }
+
+    pub(super) async fn describe_edited_volume(
+        &self,
+        manifest: &Manifest,
+        request_id: RequestId,
+    ) -> VolumeInfo {
         // A change of the durability class releases the volume.
         if manifest.owner.is_none() {
-            self.resume_loss_aging(&manifest).await;
+            self.resume_loss_aging(manifest).await;
         }
-        Ok(self.describe_result(&manifest, request_id).await)
+        self.describe_result(manifest, request_id).await
     }
 
     /// The maintaining server's timer has the previous schedule. A report replaces it soon, and the

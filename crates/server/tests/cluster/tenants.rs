@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use snapdisk_api::*;
 use snapdisk_format::VolumeId;
 use snapdisk_format::catalog::IndexEntry;
@@ -302,6 +302,48 @@ fn late_attempts_of_a_tenants_requests_change_nothing() {
         assert_eq!([create(5).await, delete(4).await], [Ok(()), Ok(())]);
         assert_eq!(cluster.show_tenant().await.volume_count, 0);
     });
+}
+
+/// Two requests each add the last permitted label, and change other settings.
+#[test]
+fn refused_update_of_labels_changes_no_setting() {
+    for is_owned in [false, true] {
+        run_cluster(2, async |cluster| {
+            cluster.create_volume("a").await;
+            let _client = OptionFuture::from(is_owned.then(|| cluster.connect(0, "a"))).await;
+            let update_volume = |index: usize, request| {
+                let id = cluster.draw_request_id();
+                let call = async move |it: Server| it.volumes.update_volume(id, "a", request).await;
+                cluster.nodes[index].call(call)
+            };
+            let labels = (1..MAX_LABEL_COUNT).map(|it| (format!("k{it}"), "v".into())).collect();
+            update_volume(0, UpdateVolumeRequest { labels, ..Default::default() }).await.unwrap();
+            let requests = [
+                UpdateVolumeRequest {
+                    labels: parse_labels(["first=v"]).unwrap(),
+                    durability: Some(DurabilityClass::Replicated),
+                    ..Default::default()
+                },
+                UpdateVolumeRequest {
+                    labels: parse_labels(["second=v"]).unwrap(),
+                    max_iops: Some(100),
+                    ..Default::default()
+                },
+            ];
+            let results = join_all((0..).zip(requests).map(|it| update_volume(it.0, it.1))).await;
+            let errors = Vec::from_iter(results.iter().filter_map(|it| it.as_ref().err()));
+            assert!(
+                matches!(errors[..], [it] if it.code == ErrorCode::LimitExceeded),
+                "{errors:?}"
+            );
+            let call = async |it: Server| it.volumes.get_volume("a").await;
+            let volume = cluster.nodes[0].call(call).await.unwrap();
+            let are_applied = [results[0].is_ok(), results[1].is_ok()];
+            let is_replicated = volume.durability == DurabilityClass::Replicated;
+            assert_eq!([is_replicated, volume.max_iops.is_some()], are_applied);
+            assert_eq!(["first", "second"].map(|key| volume.labels.contains_key(key)), are_applied);
+        });
+    }
 }
 
 #[test]
