@@ -61,6 +61,9 @@ pub struct TenantGrant {
     pub volumes: Vec<String>,
     /// The patterns of the volumes without a tenant that it may read and fork.
     pub templates: Vec<String>,
+    /// Zero in a credential of a release that did not record it.
+    #[serde(default)]
+    pub issued_at_unix_milliseconds: u64,
     /// See [`Grant::assume_tenant_check`].
     #[serde(skip)]
     is_tenant_checked: bool,
@@ -86,8 +89,21 @@ impl Grant {
         validate_name("tenant", tenant)?;
         validate_patterns(&templates)?;
         let (name, volumes) = (tenant.to_owned(), std::mem::take(&mut self.volumes));
-        let tenant = TenantGrant { name, volumes, templates, is_tenant_checked: false };
+        let tenant = TenantGrant {
+            name,
+            volumes,
+            templates,
+            issued_at_unix_milliseconds: 0,
+            is_tenant_checked: false,
+        };
         Ok(Self { tenant: Some(tenant), ..self })
+    }
+
+    /// Only a tenant's grant keeps the time.
+    #[must_use]
+    pub fn with_issue_time(mut self, unix_milliseconds: u64) -> Self {
+        self.tenant.iter_mut().for_each(|it| it.issued_at_unix_milliseconds = unix_milliseconds);
+        self
     }
 
     pub fn get_tenant(&self) -> Option<&str> {

@@ -30,8 +30,8 @@ pub trait Authenticator: Send + Sync + 'static {
     /// Replaces the names of the credentials that are refused.
     fn set_revoked_names(&self, names: &BTreeSet<String>);
 
-    /// Returns once the credential `name` is refused.
-    async fn wait_until_revoked(&self, name: &str);
+    /// Returns once the credential with `grant` is refused.
+    async fn wait_until_revoked(&self, grant: &Grant);
 }
 
 /// Sends the greeting and, with an `authenticator`, requires STARTTLS. Returns `None` if the client

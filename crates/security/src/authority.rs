@@ -11,7 +11,7 @@ use rustls::pki_types::{DnsName, ServerName};
 use snapdisk_api::Grant;
 use time::{Duration, OffsetDateTime};
 
-use crate::grant_uri::format_grant_uri;
+use crate::grant_uri::format_grant_uris;
 use crate::token::TokenKey;
 use crate::{CredentialError, SERVER_NAME, files};
 
@@ -62,6 +62,8 @@ impl Authority {
         grant: &Grant,
         expiry: SystemTime,
     ) -> Result<(), CredentialError> {
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let grant = &grant.clone().with_issue_time(unix_time.as_millis() as u64);
         let parameters = create_parameters(&grant.name, expiry.into());
         let (certificate, key) = self.sign_certificate(parameters, grant)?;
         files::create_directory(
@@ -112,7 +114,9 @@ impl Authority {
         parameters.is_ca = IsCa::ExplicitNoCa;
         parameters.use_authority_key_identifier_extension = true;
         parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
-        parameters.subject_alt_names.push(SanType::URI(format_grant_uri(grant).try_into()?));
+        for uri in format_grant_uris(grant) {
+            parameters.subject_alt_names.push(SanType::URI(uri.try_into()?));
+        }
         let key = KeyPair::generate()?;
         Ok((parameters.signed_by(&key, &self.issuer)?.pem(), key.serialize_pem()))
     }

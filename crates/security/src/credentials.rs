@@ -173,11 +173,10 @@ impl ServerCredentials {
     }
 
     fn check_revocation(&self, grant: Grant) -> Result<Grant, ApiError> {
-        if self.revoked_names.lock().contains(&grant.name) {
-            let message = format!("credential {:?} is revoked", grant.name);
-            return Err(ApiError::new(ErrorCode::Unauthenticated, message));
+        match grant.describe_revocation(&self.revoked_names.lock()) {
+            Some(message) => Err(ApiError::new(ErrorCode::Unauthenticated, message)),
+            None => Ok(grant),
         }
-        Ok(grant)
     }
 }
 
@@ -213,7 +212,7 @@ impl Authenticator for ServerCredentials {
         }
     }
 
-    async fn wait_until_revoked(&self, name: &str) {
-        self.revoked_names.wait_until(|revoked| revoked.contains(name)).await;
+    async fn wait_until_revoked(&self, grant: &Grant) {
+        self.revoked_names.wait_until(|names| grant.describe_revocation(names).is_some()).await;
     }
 }

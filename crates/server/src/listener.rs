@@ -102,12 +102,12 @@ impl ConnectionAcceptor {
         let Some(authenticator) = &self.node.authenticator else {
             return self.serve_options(handshake, client, monitor).await;
         };
-        let name = client.grant.name.clone();
+        let grant = client.grant.clone();
         // A separate task, so that its wake-ups do not poll the revoked names.
         let task = self.node.runtime.spawn(self.clone().serve_options(handshake, client, monitor));
         tokio::select! {
             biased;
-            () = authenticator.wait_until_revoked(&name) => Err(ConnectionError::Revoked(name)),
+            () = authenticator.wait_until_revoked(&grant) => Err(ConnectionError::Revoked(grant.name.clone())),
             result = task => result,
         }
     }

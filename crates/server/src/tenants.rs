@@ -5,7 +5,8 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use snapdisk_api::{
     ApiError, CatalogError, CreateTenantRequest, ErrorCode, Page, PageRequest, RequestId,
-    TenantInfo, UpdateTenantRequest, VolumeFilter, validate_name,
+    TenantInfo, UpdateSettingsRequest, UpdateTenantRequest, VolumeFilter, format_tenant_revocation,
+    list_tenant_revocations, validate_name,
 };
 use snapdisk_catalog::tenants::{self, QuotaChange, TenantState};
 use snapdisk_cluster::{Cluster, Node, SettingsManager};
@@ -43,8 +44,41 @@ impl TenantOperations {
             .require_version(store.get_format_version(), "a tenant")
             .map_err(|error| ApiError::new(ErrorCode::FailedPrecondition, error.to_string()))?;
         let quota = QuotaChange { max_volume_count: max_volumes, max_size_bytes };
-        let state = tenants::create_tenant(runtime, store, request_id, &name, quota).await?;
+        // It precedes the read of the record, so a delayed attempt revokes no credential of the new tenant.
+        let unix_milliseconds = runtime.get_unix_time().as_millis() as u64;
+        let revoke = || async {
+            let revocation = Box::pin(self.revoke_credentials(&name, unix_milliseconds));
+            revocation.await.map_err(ApiError::into_catalog_error)
+        };
+        let state =
+            tenants::create_tenant_with(runtime, store, request_id, &name, quota, revoke).await?;
         Ok(describe_tenant(&name, &state))
+    }
+
+    /// Revokes the credentials of `tenant` that were issued until `unix_milliseconds`, and waits for
+    /// the other servers' next read of the settings.
+    async fn revoke_credentials(
+        &self,
+        tenant: &str,
+        unix_milliseconds: u64,
+    ) -> Result<(), ApiError> {
+        let Node { runtime, config, authenticator, .. } = &*self.node;
+        if authenticator.is_none() {
+            return Ok(());
+        }
+        let revoked_names = self.cluster_settings.get_settings().await?.revoked_credentials;
+        let mut replaced_times =
+            list_tenant_revocations(&revoked_names.into_iter().collect(), tenant);
+        replaced_times.retain(|&time| time < unix_milliseconds);
+        let format_entry = |time| format_tenant_revocation(tenant, time);
+        let request = UpdateSettingsRequest {
+            revoke_credentials: vec![format_entry(unix_milliseconds)],
+            reinstate_credentials: replaced_times.into_iter().map(format_entry).collect(),
+            ..UpdateSettingsRequest::default()
+        };
+        self.cluster_settings.update_settings(RequestId(runtime.random_u64()), request).await?;
+        runtime.sleep(config.member_refresh_interval * 5 / 4).await;
+        Ok(())
     }
 
     pub async fn update_tenant(

@@ -70,6 +70,18 @@ pub async fn create_tenant(
     name: &str,
     quota: QuotaChange,
 ) -> Result<TenantState, CatalogError> {
+    create_tenant_with(runtime, store, request_id, name, quota, || async { Ok(()) }).await
+}
+
+/// Like [`create_tenant`]. If `name` is that of a deleted tenant, `prepare_reuse` succeeds first.
+pub async fn create_tenant_with<F: Future<Output = Result<(), CatalogError>>>(
+    runtime: &Runtime,
+    store: &Store,
+    request_id: RequestId,
+    name: &str,
+    quota: QuotaChange,
+    prepare_reuse: impl Fn() -> F,
+) -> Result<TenantState, CatalogError> {
     validate_name("tenant", name)?;
     let created_at_unix_seconds = runtime.get_unix_time().as_secs();
     let mut created = TenantRecord { created_at_unix_seconds, ..TenantRecord::default() };
@@ -83,11 +95,12 @@ pub async fn create_tenant(
             None => swap_record(store, &get_tenant_key(name), None, record).await?,
         };
     }
-    let created = &created;
+    let (created, prepare_reuse) = (&created, &prepare_reuse);
     change_tenant(runtime, store, request_id, name, |record| async move {
         if !record.is_deleted {
             return Err(CatalogError::AlreadyExists(format!("tenant {name} already exists")));
         }
+        prepare_reuse().await?;
         let TenantRecord { version, request_ids, .. } = record;
         Ok(TenantRecord { version, request_ids, ..created.clone() })
     })

@@ -15,7 +15,8 @@ mod request;
 mod transaction;
 
 pub use administration::{
-    QuotaChange, TenantState, create_tenant, delete_tenant, read_tenant_state, update_tenant,
+    QuotaChange, TenantState, create_tenant, create_tenant_with, delete_tenant, read_tenant_state,
+    update_tenant,
 };
 pub use ledger::{QuotaLedger, QuotaRouter};
 pub use request::{PendingChange, QuotaDecision, QuotaRequest};

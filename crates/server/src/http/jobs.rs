@@ -21,10 +21,10 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
 pub type ReportProgress = Box<dyn Fn(Progress) + Send + Sync>;
 
-async fn wait_for_revocation(node: &Node, name: &str) -> ApiError {
+async fn wait_for_revocation(node: &Node, grant: &Grant) -> ApiError {
     let Some(authenticator) = &node.authenticator else { return std::future::pending().await };
-    authenticator.wait_until_revoked(name).await;
-    ApiError::new(ErrorCode::Unauthenticated, format!("credential {name:?} is revoked"))
+    authenticator.wait_until_revoked(grant).await;
+    ApiError::new(ErrorCode::Unauthenticated, format!("credential {:?} is revoked", grant.name))
 }
 
 /// Runs a job in a task, which a disconnect, a store outage or the revocation of `grant` cancels.
@@ -45,7 +45,7 @@ where
     let job = async move {
         tokio::select! {
             biased;
-            error = wait_for_revocation(&node, &grant.name) => Err(error),
+            error = wait_for_revocation(&node, &grant) => Err(error),
             result = job => result,
             outage = wait_for_outage(&node, outage_timeout) => {
                 Err(ApiError::new(ErrorCode::Unavailable, outage.to_string()))

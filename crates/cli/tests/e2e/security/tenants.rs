@@ -226,3 +226,35 @@ async fn nbd_and_gateways_of_a_tenant_reach_only_its_volumes_and_templates() {
     let command_line = "attach stolen --fork-of secret@s --socket refused.sock";
     run_as_tenant(&cluster, command_line).await.expect_failure("volume secret does not exist");
 }
+
+#[tokio::test]
+async fn credentials_of_a_deleted_tenant_do_not_cover_a_new_tenant_of_that_name() {
+    let cluster = start_tenant_cluster().await;
+    let network = load_network(&cluster, "acme");
+    let dial =
+        async |index: usize| dial_server(&network, &cluster.servers[index].nbd_address).await;
+    let export = dial(1).await.unwrap().open_export("base@s").await.unwrap();
+    let client = Client::start(&create_runtime(), export);
+    for command_line in [
+        "volume delete own --with-snapshots",
+        "tenant delete acme",
+        "tenant create acme",
+        "volume create new --size 1M --tenant acme",
+        "credentials issue successor --tenant acme --authority pki/authority",
+    ] {
+        cluster.run_cli(command_line).await.expect_success();
+    }
+    let is_closed = async || client.read(0, 4096).await.is_err();
+    wait_until("the second server closes the deleted tenant's connection", is_closed).await;
+    run_as_tenant(&cluster, "volume show new").await.expect_failure("created again");
+    let open_export = async || dial(0).await.ok()?.open_export("new").await.ok();
+    assert!(open_export().await.is_none());
+
+    cluster.run_cli("volume show new --credentials pki/successor").await.expect_success();
+    let successor = load_network(&cluster, "successor");
+    let handshake = dial_server(&successor, &cluster.servers[1].nbd_address).await.unwrap();
+    handshake.open_export("new").await.unwrap();
+    // A refused creation revokes nothing.
+    cluster.run_cli("tenant create acme").await.expect_failure("already exists");
+    cluster.run_cli("volume show new --credentials pki/successor").await.expect_success();
+}

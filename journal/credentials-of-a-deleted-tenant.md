@@ -1,0 +1,26 @@
+# A deleted tenant's credentials covered a new tenant of that name
+
+**Found** by reading, by a model. The manual told operators to revoke them.
+
+**How it showed.** After `tenant delete acme` and `tenant create acme`, the first tenant's token and certificate could read and write the second one's volumes.
+
+**Cause.** A credential is issued without a call to the cluster, so it can only name its tenant.
+
+| Option | Verdict |
+|---|---|
+| An identifier of the tenant in each credential | Not built: the authority would need the cluster, and no existing credential has one. |
+| Never reuse a name | Not built: it breaks every program that deletes and creates a tenant again. |
+| Compare the time of issue with the tenant's record in each request | Not built: each handshake would need that record's shard, and no open connection would close. |
+| **Revoke by the time of issue** | Chosen. |
+
+**Fix.** A tenant's credential now has its time of issue; one without counts as the oldest. Before `tenant create` replaces a deleted tenant's record, it adds an entry to
+the revoked names that stands for all earlier credentials of that tenant. The entry has the syntax of a name. So it needs no format version, closes open connections,
+and survives a restored bucket as any revocation does.
+
+**Test.** `credentials_of_a_deleted_tenant_do_not_cover_a_new_tenant_of_that_name`.
+
+**Cost.** Such a creation waits 2.5 s, for the other servers to read the settings. Each reused name takes one of the 10,000 revoked names. An authority whose clock is behind
+issues revoked credentials for as long; the error names the cause. Servers of the previous release ignore the entry.
+
+**Volumes.** A grant by name still covers a new volume of that name. That is its purpose: a prefix such as `team-a-*` exists to cover volumes that are created later,
+and a host's credential has to survive the replacement of its volume. Customers that must not share names need tenants.
