@@ -6,8 +6,14 @@
 
 use std::sync::Arc;
 
+use snapdisk_format::catalog::IndexEntry;
 use snapdisk_format::manifest::Manifest;
+use snapdisk_format::tenant::get_tenant_index_prefix;
 use snapdisk_model::CatalogError;
+use snapdisk_records::ObjectError;
+use snapdisk_store::Store;
+
+use crate::damage::read_indexed_manifest;
 
 /// The permissions of one request of a tenant's credential.
 pub trait AccessScope: Send + Sync {
@@ -42,4 +48,16 @@ pub(crate) fn check_access(manifest: &Manifest) -> Result<(), CatalogError> {
 /// Reports whether the current request is of a tenant that `manifest` does not belong to.
 pub fn is_foreign_volume(manifest: &Manifest) -> bool {
     get_scope().is_some_and(|scope| manifest.tenant.as_deref() != Some(scope.get_tenant()))
+}
+
+/// Like [`is_foreign_volume`], also for a volume whose manifest is damaged or does not exist yet.
+pub async fn is_foreign_entry(store: &Store, entry: &IndexEntry) -> Result<bool, ObjectError> {
+    let Some(scope) = get_scope() else { return Ok(false) };
+    match read_indexed_manifest(store, entry).await {
+        Err(error) if error.is_damage() => {
+            let key = get_tenant_index_prefix(scope.get_tenant()) + &entry.get_cursor();
+            Ok(store.get(&key).await?.is_none())
+        }
+        result => Ok(result?.is_none_or(|manifest| is_foreign_volume(&manifest))),
+    }
 }

@@ -31,7 +31,9 @@ pub mod tenants;
 mod unrecoverable;
 mod volume_ids;
 
-pub use access_scope::{AccessScope, is_access_scoped, is_foreign_volume, run_in_scope};
+pub use access_scope::{
+    AccessScope, is_access_scoped, is_foreign_entry, is_foreign_volume, run_in_scope,
+};
 pub use bare_name::{BareName, StoredExportRecord};
 pub use creation::{CreationConfig, Creator, abandon_creation, reserve_quota, write_pin};
 pub use damage::read_indexed_manifest;

@@ -1,10 +1,11 @@
 //! The access that each call requires of a gateway's credential.
 
 use snapdisk_api::{Access, ApiError, ErrorCode, Grant, split_snapshot_name};
+use snapdisk_catalog::DISCARDED_EPOCH;
 use snapdisk_cluster::Node;
 use snapdisk_format::VolumeId;
 use snapdisk_protocol::gateway::{AttachRequest, Call, Export, HandoverRequest};
-use snapdisk_records::read_manifest;
+use snapdisk_records::{read_manifest, read_snapshot_source};
 
 use crate::admission::CallSubject;
 use crate::grant_scope::GrantScope;
@@ -78,12 +79,16 @@ pub(super) async fn authorize_volume_id(
     if grant.authorize_cluster(access).is_ok() {
         return Ok(());
     }
-    // A name and a tenant never change, so any version of the manifest will do.
+    // A name and a tenant never change, so any version of the manifest will do, or its copy.
     let manifest = match node.get_latest_engine().get_volume(id) {
         Some(volume) => volume.get_manifest(),
-        None => read_manifest(&node.store, id).await?.into(),
+        None => read_snapshot_source(&node.store, id).await?.into(),
     };
+    // The replacement of a damaged manifest has no tenant and no content. Its gateway must learn of the deletion.
+    let unknown_tenant = grant.get_tenant().filter(|_| manifest.epoch == DISCARDED_EPOCH);
     let (name, tenant) = (&manifest.name, manifest.tenant.as_deref());
+    let tenant =
+        tenant.or(unknown_tenant.filter(|&it| grant.permits_volume(access, name, Some(it))));
     // The error must not reveal the name of a volume that the credential cannot see.
     if !grant.permits_volume(Access::Read, name, tenant) {
         let message = format!("credential {:?} has no access to volume {id}", grant.name);

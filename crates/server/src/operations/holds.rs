@@ -2,7 +2,7 @@
 
 use futures::{StreamExt, TryStreamExt};
 use snapdisk_api::{ApiError, ErrorCode, HoldInfo, Page, PageRequest, validate_name};
-use snapdisk_catalog::{is_access_scoped, is_foreign_volume, read_indexed_manifest};
+use snapdisk_catalog::is_foreign_entry;
 use snapdisk_format::AttachmentId;
 use snapdisk_format::catalog::IndexEntry;
 use snapdisk_format::manifest::Manifest;
@@ -59,11 +59,7 @@ impl VolumeOperations {
         let mut holds = Vec::new();
         for object in list_objects(IndexEntry::get_name_prefix(name)).await?.iter() {
             let Some(entry) = IndexEntry::parse_key(&object.key) else { continue };
-            if is_access_scoped()
-                && read_indexed_manifest(&self.node.store, &entry)
-                    .await?
-                    .is_none_or(|it| is_foreign_volume(&it))
-            {
+            if is_foreign_entry(&self.node.store, &entry).await? {
                 continue;
             }
             let objects = list_objects(SnapshotHold::get_prefix(entry.volume)).await?;

@@ -4,6 +4,7 @@ use reqwest::Method;
 use serde_json::Value;
 
 use super::*;
+use crate::store::connect_to_store;
 
 /// Returns two servers with the template `base` and the volume `plain`, which have no tenant, the
 /// volumes `own` of `acme` and `secret` of `rival`, and a snapshot `s` of each.
@@ -257,4 +258,37 @@ async fn credentials_of_a_deleted_tenant_do_not_cover_a_new_tenant_of_that_name(
     // A refused creation revokes nothing.
     cluster.run_cli("tenant create acme").await.expect_failure("already exists");
     cluster.run_cli("volume show new --credentials pki/successor").await.expect_success();
+}
+
+#[tokio::test]
+async fn lost_manifests_neither_hide_a_tenants_snapshots_nor_reveal_another_tenants_keys() {
+    let cluster = start_tenant_cluster().await;
+    let mut ids = Vec::new();
+    for name in ["base", "own", "secret"] {
+        let id = cluster.create_client().get_volume(name).await.unwrap().id;
+        connect_to_store(&cluster).delete(&[format!("volumes/{id}/manifest")]).await.unwrap();
+        ids.push(id);
+    }
+    let output = run_as_tenant(&cluster, "snapshot holds secret").await;
+    assert!(!output.stderr.contains(&ids[2]), "{}", output.stderr);
+    output.expect_success();
+    for target in ["base@s", "own@s"] {
+        let command_line =
+            format!("attach {target} --ephemeral --socket own.sock --credentials pki/acme");
+        let arguments: Vec<_> = command_line.split(' ').collect();
+        let mut gateway = Process::spawn("gateway", cluster.create_command(&arguments));
+        let uri = gateway.wait_for_line("nbd+unix").await;
+        run_qemu_io(&uri, &["read -P 0 0 4k"]).await.expect_success();
+        assert!(gateway.terminate().await.success());
+    }
+
+    // The gateway of a discarded volume learns of the deletion.
+    cluster.run_cli("volume delete own --force --with-snapshots").await.expect_success();
+    let (network, address) = (load_network(&cluster, "acme"), &cluster.servers[0].nbd_address);
+    let export = Export::Volume { volume: ids[1].parse().unwrap(), attachment: AttachmentId(1) };
+    let mut handshake = dial_server(&network, address).await.unwrap();
+    let result: Result<(), Refusal> =
+        call_service(&mut handshake, Service::Gateway, &Call::Locate(export)).await.unwrap();
+    let text = format!("{:?}", result.unwrap_err());
+    assert!(!text.contains("has no access"), "{text}");
 }
