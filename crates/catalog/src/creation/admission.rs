@@ -65,7 +65,7 @@ pub async fn reserve_quota(
     let mut backoff = Backoff::new(INITIAL_POLL_INTERVAL, MAX_POLL_INTERVAL);
     let mut awaited = None;
     loop {
-        let QuotaDecision::Exceeded { message, pending_changes } =
+        let QuotaDecision::Exceeded { message, pending_changes, is_record_full } =
             router.request_quota(request.clone()).await?
         else {
             return Ok(());
@@ -73,7 +73,9 @@ pub async fn reserve_quota(
         let (deadline, awaited_changes) = awaited
             .get_or_insert_with(|| (runtime.now() + config.timeout, pending_changes.clone()));
         awaited_changes.retain(|change| pending_changes.contains(change));
-        if awaited_changes.is_empty() {
+        if awaited_changes.is_empty() && is_record_full {
+            return Err(CatalogError::Unavailable(message));
+        } else if awaited_changes.is_empty() {
             runtime.mark_coverage("quota_exceeded");
             return Err(CatalogError::LimitExceeded(message));
         }

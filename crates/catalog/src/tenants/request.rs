@@ -39,6 +39,9 @@ pub enum QuotaDecision {
     Exceeded {
         message: String,
         pending_changes: BTreeSet<PendingChange>,
+        /// The limit is not a quota, but that of the pending requests in the tenant's record.
+        #[serde(default)]
+        is_record_full: bool,
     },
 }
 

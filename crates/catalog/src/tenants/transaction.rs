@@ -25,6 +25,8 @@ const READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// Bounds the size of the record.
 const MAX_RESERVATION_COUNT: usize = 10_000;
 const MAX_REQUESTS_PER_RESERVATION: usize = 1000;
+/// The pending changes that are cancelled together at either of these limits.
+const EVICTION_BATCH_SIZE: usize = 64;
 
 /// Also returns the record of a deleted tenant.
 pub(super) async fn read_tenant_record(
@@ -200,11 +202,9 @@ impl Transaction {
         if let Some(refusal) = self.check_growth(request, growth) {
             return Ok(refusal);
         }
-        if self.record.reservations.len() >= MAX_RESERVATION_COUNT && reservation.is_none()
-            || reservation.is_some_and(|it| it.request_ids.len() >= MAX_REQUESTS_PER_RESERVATION)
-        {
+        if let Some(pending_changes) = self.select_evicted_changes(request) {
             let message = format!("tenant {} has too many requests in progress", request.tenant);
-            return Err(CatalogError::Unavailable(message));
+            return Ok(QuotaDecision::Exceeded { message, pending_changes, is_record_full: true });
         }
         if let (None, Some(size_bytes)) = (reservation, settled_bytes) {
             select_settled_charge(&mut self.record, is_temporary).remove_volume(size_bytes);
@@ -224,6 +224,33 @@ impl Transaction {
         Ok(QuotaDecision::Granted)
     }
 
+    /// Returns the changes to cancel if the record has no room for `request`. An attempt that ends as
+    /// unavailable has no outcome, so its entry would otherwise stay for ever.
+    fn select_evicted_changes(&self, request: &QuotaRequest) -> Option<BTreeSet<PendingChange>> {
+        let (id, reservations) = (request.volume.volume, &self.record.reservations);
+        if let Some(Reservation { request_ids, .. }) = reservations.get(&id) {
+            let is_full = request_ids.len() >= MAX_REQUESTS_PER_RESERVATION
+                && request.request_id.is_some_and(|it| !request_ids.contains(&it.0));
+            let oldest_ids = request_ids.iter().take(EVICTION_BATCH_SIZE);
+            return is_full.then(|| oldest_ids.map(|&it| (id, Some(RequestId(it)))).collect());
+        }
+        if reservations.len() < MAX_RESERVATION_COUNT {
+            return None;
+        }
+        // Each volume starts elsewhere, so one that cannot be edited blocks few requests.
+        let candidates = (reservations.range(id..).chain(reservations.range(..id)))
+            .filter(|(volume, _)| self.observations[volume].is_ok());
+        let mut changes = BTreeSet::new();
+        for (&volume, Reservation { request_ids, .. }) in candidates {
+            if changes.len() >= EVICTION_BATCH_SIZE {
+                break;
+            }
+            changes.extend(request_ids.iter().map(|&it| (volume, Some(RequestId(it)))));
+            changes.extend(request_ids.is_empty().then_some((volume, None)));
+        }
+        Some(changes)
+    }
+
     /// An import's temporary volume and its fork exist together, so each kind has the whole quota. A
     /// temporary volume must also fit beside the others, so that an import fails before it uploads.
     fn check_growth(&self, request: &QuotaRequest, growth: Charge) -> Option<QuotaDecision> {
@@ -232,12 +259,11 @@ impl Transaction {
         let mut refusals = kinds.filter_map(|is_temporary| {
             let message = describe_excess(self.sum_reserved_charge(is_temporary))?;
             let (actual_charge, pending_changes) = self.sum_actual_charge(is_temporary);
-            Some(match describe_excess(actual_charge) {
-                Some(message) => {
-                    QuotaDecision::Exceeded { message, pending_changes: BTreeSet::new() }
-                }
-                None => QuotaDecision::Exceeded { message, pending_changes },
-            })
+            let (message, pending_changes) = match describe_excess(actual_charge) {
+                Some(message) => (message, BTreeSet::new()),
+                None => (message, pending_changes),
+            };
+            Some(QuotaDecision::Exceeded { message, pending_changes, is_record_full: false })
         });
         refusals.next()
     }

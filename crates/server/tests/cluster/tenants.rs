@@ -3,10 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::{OptionFuture, join_all};
 use snapdisk_api::*;
+use snapdisk_catalog::tenants::{QuotaLedger, QuotaRequest};
+use snapdisk_catalog::{Edit, UserEdit};
 use snapdisk_format::VolumeId;
 use snapdisk_format::catalog::IndexEntry;
+use snapdisk_format::manifest::Manifest;
 use snapdisk_server::Server;
 use snapdisk_store::{Operation, PutCondition, StoreBackend};
 
@@ -344,6 +348,50 @@ fn refused_update_of_labels_changes_no_setting() {
             assert_eq!(["first", "second"].map(|key| volume.labels.contains_key(key)), are_applied);
         });
     }
+}
+
+/// Stores the reservation of a deletion for each of `volumes`, as an attempt does that then fails.
+async fn abandon_deletions(cluster: &Cluster, volumes: &[Manifest]) {
+    let ledger = QuotaLedger::new(cluster.runtime.clone(), cluster.store.clone());
+    let reserve = async |(index, manifest)| {
+        let deletion = UserEdit::Delete { with_snapshots: true, force: true };
+        let request = QuotaRequest::for_edit(manifest, &Edit::User(RequestId(index), deletion));
+        ledger.decide_request(request.unwrap().unwrap()).await.unwrap();
+    };
+    join_all((1..).zip(volumes).map(reserve)).await;
+}
+
+#[test]
+fn abandoned_requests_to_a_volume_do_not_block_later_ones() {
+    run_cluster(2, async |cluster| {
+        cluster.create_tenant(0, 0).await;
+        cluster.expect_change("a", Change::Create(MIB)).await;
+        abandon_deletions(cluster, &vec![cluster.read_manifest("a").await; 1000]).await;
+        cluster.expect_change("a", Change::Resize(2 * MIB)).await;
+        // The oldest request has been cancelled, and cannot take effect without its reservation.
+        let repeat = |server| Change::Delete.execute(server, RequestId(1), "a".into());
+        let error = cluster.nodes[0].call(repeat).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::FailedPrecondition);
+        cluster.expect_change("a", Change::Delete).await;
+        assert_eq!(cluster.show_tenant().await.volume_count, 0);
+    });
+}
+
+#[test]
+fn abandoned_requests_to_other_volumes_do_not_block_a_creation() {
+    let stop_listings = |config: &mut snapdisk_server::ServerConfig| {
+        config.maintenance.scan_interval = Duration::from_secs(3600);
+    };
+    run_seed(0, 1, 0, stop_listings, async |cluster| {
+        cluster.create_tenant(0, 0).await;
+        let create_volume = async |index| {
+            let manifest = cluster.create_volume(&format!("v{index}")).await;
+            Manifest { tenant: Some("acme".into()), ..manifest }
+        };
+        let volumes = futures::stream::iter(0..10_000).map(create_volume).buffered(100);
+        abandon_deletions(cluster, &volumes.collect::<Vec<_>>().await).await;
+        cluster.expect_change("a", Change::Create(MIB)).await;
+    });
 }
 
 #[test]
