@@ -39,9 +39,7 @@ use crate::limits::validate_size;
 use crate::lookup::{Binding, find_affected_volume, read_binding};
 use crate::loss_guard::{LossGuard, RecentRequests};
 use crate::name_repair::{IndexListing, rebuild_hidden_name_record};
-use crate::request_ids::{
-    check_not_archived, check_refused_ids, is_request_applied, record_request,
-};
+use crate::request_ids::{check_not_archived, is_request_applied, record_request};
 use crate::settings::NewVolume;
 use crate::source_cache::{ForkSource, SourceCache};
 use crate::tenants::QuotaRouter;
@@ -145,7 +143,7 @@ impl Creator {
                 NameState::Free(free_name) => free_name,
                 NameState::CreatedByRequest(manifest) => return Ok(*manifest),
             };
-            check_refused_ids(&free_name.refused_request_ids, name, request_id)?;
+            self.check_earlier_refusal(request_id, &free_name, volume, None, size_bytes).await?;
             let Some(draft) = self.create_draft(volume, &free_name, None).await? else { continue };
             self.verify_free_name(&draft, &free_name).await?;
             let content = self.bind_name(&draft, &free_name).await?;
@@ -196,7 +194,16 @@ impl Creator {
             let source = source?;
             source_id = Some(source.id);
             let named = snapshot_name.map(|name| find_snapshot(&source, name)).transpose()?;
-            check_refused_ids(&free_name.refused_request_ids, name, request_id)?;
+            let size_bytes = named.map_or(source.size_bytes, |snapshot| snapshot.size_bytes);
+            let tenant = source.tenant.clone();
+            self.check_earlier_refusal(
+                request_id,
+                &free_name,
+                volume,
+                tenant.as_deref(),
+                size_bytes,
+            )
+            .await?;
             let precondition = match named {
                 Some(_) => Precondition::None,
                 None => guard.check_manifest(&source).await?,
@@ -210,7 +217,6 @@ impl Creator {
             if let Some((owner, snapshot)) = volume.first_owner.zip(named) {
                 owner.start_prefetch(source.id, &snapshot.root);
             }
-            let tenant = source.tenant.clone();
             let origin =
                 (source.id, named.map(|it| it.root_id).unwrap_or_default(), tenant.as_deref());
             let (snapshot, draft) = tokio::join!(biased; get_snapshot, self.create_draft(volume, &free_name, Some(origin)));
@@ -265,8 +271,10 @@ impl Creator {
         let early_draft = early_draft.transpose()?.flatten();
         let free_name = match name_state {
             Ok(NameState::Free(free_name)) => {
-                check_refused_ids(&free_name.refused_request_ids, name, request_id)
-                    .map(|()| free_name)
+                let (tenant, size_bytes) = (source.tenant.as_deref(), source.snapshot.size_bytes);
+                let check =
+                    self.check_earlier_refusal(request_id, &free_name, volume, tenant, size_bytes);
+                check.await.map(|()| free_name)
             }
             Ok(NameState::CreatedByRequest(manifest)) => {
                 self.abandon_early_draft(request_id, volume, early_draft).await?;

@@ -4,16 +4,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, try_join_all};
+use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::{Manifest, VolumeState};
-use snapdisk_model::CatalogError;
+use snapdisk_model::{CatalogError, RequestId};
 use snapdisk_records::{SwapOutcome, Versioned, read_manifest, swap_manifest};
 use snapdisk_runtime::{Backoff, Runtime};
 use snapdisk_store::Store;
 
-use super::{CreationConfig, Creator, INITIAL_POLL_INTERVAL, abandon_creation};
-use crate::Edit;
+use super::{CreationConfig, Creator, FreeName, INITIAL_POLL_INTERVAL, abandon_creation};
 use crate::filter_index::{create_empty_objects, maintain_filter_indexes};
-use crate::tenants::{PendingChange, QuotaDecision, QuotaRequest, QuotaRouter};
+use crate::request_ids::check_refused_ids;
+use crate::tenants::{
+    PendingChange, QuotaDecision, QuotaRequest, QuotaRouter, check_creation_quota,
+};
+use crate::{Edit, NewVolume};
 
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -22,6 +26,25 @@ impl Creator {
     pub fn with_quota_router(mut self, router: Arc<dyn QuotaRouter>) -> Self {
         self.quota_router = Some(router);
         self
+    }
+
+    /// Fails if `request_id` was refused. It gets the error of its quota while that cause persists.
+    pub(super) async fn check_earlier_refusal(
+        &self,
+        request_id: RequestId,
+        free_name: &FreeName,
+        volume: NewVolume<'_>,
+        source_tenant: Option<&str>,
+        size_bytes: u64,
+    ) -> Result<(), CatalogError> {
+        let Err(error) = check_refused_ids(&free_name.refused_request_ids, volume.name, request_id)
+        else {
+            return Ok(());
+        };
+        let mut content = Manifest::new(VolumeId(0), volume.name, VolumeState::Creating);
+        volume.apply_to_draft(&mut content, source_tenant);
+        (content.size_bytes, content.is_temporary) = (size_bytes, volume.is_temporary);
+        Box::pin(check_creation_quota(&self.runtime, &self.store, &content)).await.and(Err(error))
     }
 
     /// Creates the index entries of `content`, and reserves its quota. A failure abandons `draft`.

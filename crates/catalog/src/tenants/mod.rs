@@ -20,3 +20,4 @@ pub use administration::{
 };
 pub use ledger::{QuotaLedger, QuotaRouter};
 pub use request::{PendingChange, QuotaDecision, QuotaRequest};
+pub(crate) use transaction::check_creation_quota;

@@ -59,6 +59,26 @@ pub(super) fn create_missing_tenant_error(name: &str) -> CatalogError {
     CatalogError::NotFound(format!("tenant {name} does not exist"))
 }
 
+/// Fails if the tenant of the new volume `content` does not exist, or lacks the quota. Writes nothing.
+pub(crate) async fn check_creation_quota(
+    runtime: &Runtime,
+    store: &Store,
+    content: &Manifest,
+) -> Result<(), CatalogError> {
+    let Some(request) = &QuotaRequest::for_creation(content) else { return Ok(()) };
+    let record = read_tenant_record(store, &request.tenant).await?;
+    if record.is_deleted {
+        return Err(create_missing_tenant_error(&request.tenant));
+    }
+    let transaction = Transaction::begin(runtime, store, &record, &[]).await;
+    match transaction
+        .check_growth(request, Charge { volume_count: 1, size_bytes: content.size_bytes })
+    {
+        Some(QuotaDecision::Exceeded { message, .. }) => Err(CatalogError::LimitExceeded(message)),
+        _ => Ok(()),
+    }
+}
+
 /// The state of a volume, as of a read that followed that of the tenant's record.
 struct Observation {
     /// `None` if the volume's tombstone has expired.

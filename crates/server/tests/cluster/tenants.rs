@@ -395,6 +395,27 @@ fn abandoned_requests_to_other_volumes_do_not_block_a_creation() {
 }
 
 #[test]
+fn repeated_creation_gets_its_quota_refusal_while_the_cause_persists() {
+    for change in [Change::Create(2 * MIB), Change::Fork("a"), Change::Fork("a@s")] {
+        run_cluster(1, async |cluster| {
+            cluster.create_tenant(0, 5 * MIB).await;
+            cluster.expect_change("a", Change::Create(2 * MIB)).await;
+            cluster.expect_change("a", Change::Snapshot("s")).await;
+            cluster.expect_change("b", change.clone()).await;
+            let send_request = async || {
+                let request = |server| change.clone().execute(server, RequestId(1), "c".into());
+                cluster.nodes[0].call(request).await.unwrap_err()
+            };
+            let error = send_request().await;
+            assert_eq!(error.code, ErrorCode::LimitExceeded);
+            assert_eq!(send_request().await, error);
+            cluster.expect_change("b", Change::Delete).await;
+            assert_eq!(send_request().await.code, ErrorCode::FailedPrecondition);
+        });
+    }
+}
+
+#[test]
 fn label_that_is_set_again_has_one_entry() {
     run_cluster(1, async |cluster| {
         cluster.create_tenant(0, 0).await;
