@@ -253,6 +253,11 @@ impl SettingsManager {
         self.cluster_record.get_latest().settings.schedule
     }
 
+    /// Returns a time at or after which this server's copy of the settings was current.
+    pub fn get_read_time(&self) -> snapdisk_runtime::Instant {
+        self.cluster_record.get_read_time()
+    }
+
     /// Returns the class of a new volume whose request names none.
     pub fn get_default_durability(&self) -> DurabilityClass {
         encode_durability(self.cluster_record.get_latest().settings.default_durability)

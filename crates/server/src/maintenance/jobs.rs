@@ -447,7 +447,7 @@ impl JobRunner {
         if version.is_none() {
             manifest = read_manifest(store, target.volume).await?;
         }
-        let edit = self.scheduler.plan_schedule(&manifest);
+        let edit = self.scheduler.plan_schedule(&manifest).await;
         let next = edit.zip(manifest.last_collection).and_then(|(edit, record)| {
             self.scheduler.plan_unchanged_commit(&manifest, Some(&edit), record)
         });
@@ -461,7 +461,7 @@ impl JobRunner {
         };
         report.schedule.created_snapshot_count = is_created.into();
         // The snapshot of this period can also come from the background scan, after the first read.
-        if (is_created || self.scheduler.plan_schedule(&manifest).is_some())
+        if (is_created || self.scheduler.has_work(&manifest))
             && (manifest.attachment.is_some()
                 || manifest.owner.is_some()
                 || manifest.last_write_loss.get_id() != WriteLossId::None)

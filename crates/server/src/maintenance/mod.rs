@@ -5,6 +5,7 @@ mod change_reports;
 mod collector;
 mod config;
 mod jobs;
+mod retention;
 mod scanner;
 mod schedule;
 mod sweep;

@@ -11,11 +11,12 @@ use snapdisk_catalog::{Edit, Router};
 use snapdisk_cluster::{Cluster, Node, SettingsManager, VolumeTasks};
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::write_loss::Committer;
-use snapdisk_format::manifest::{CollectionRecord, Manifest, VolumeState};
+use snapdisk_format::manifest::{CollectionRecord, Manifest, Schedule, VolumeState};
 use snapdisk_format::{Feature, VolumeId};
 use snapdisk_records::{KnownVersion, ManifestCommit, ObjectError, Versioned};
 use snapdisk_runtime::Instant;
 
+use super::retention::RetentionReader;
 use super::timing::{MAX_CLOCK_STEP, ScheduleTiming};
 use crate::edit_router::EditRouter;
 
@@ -63,6 +64,7 @@ impl ClockMonitor {
 pub(super) struct SnapshotScheduler {
     node: Arc<Node>,
     settings: Arc<SettingsManager>,
+    retention: RetentionReader,
     edit_router: EditRouter,
     owned_scan_interval: Duration,
     clock: Mutex<ClockMonitor>,
@@ -78,6 +80,7 @@ impl SnapshotScheduler {
         Self {
             node: cluster.node.clone(),
             settings: cluster.settings.clone(),
+            retention: RetentionReader::new(runtime.clone(), cluster.settings.clone()),
             edit_router,
             owned_scan_interval,
             clock: Mutex::new(ClockMonitor::new(runtime.now(), runtime.get_unix_time())),
@@ -136,7 +139,7 @@ impl SnapshotScheduler {
             let mut overdue = BTreeSet::new();
             for volume in self.node.get_engine().await.list_volumes() {
                 let (id, manifest) = (volume.get_id(), volume.get_manifest());
-                if self.plan_schedule(&manifest).is_some() {
+                if self.has_work(&manifest) {
                     overdue.extend(self.is_snapshot_overdue(&manifest).then_some(id));
                     tasks.start_task(id, self.clone().run_background_schedule(manifest)).await;
                 }
@@ -154,22 +157,50 @@ impl SnapshotScheduler {
     }
 
     fn is_snapshot_overdue(&self, manifest: &Manifest) -> bool {
-        let Some(Edit::RunSchedule { cluster_schedule, unix_seconds, .. }) =
-            self.plan_schedule(manifest)
-        else {
-            return false;
-        };
-        ScheduleState::new(manifest, cluster_schedule, unix_seconds)
-            .is_some_and(|state| state.is_snapshot_overdue())
+        let ScheduleTiming { cluster_schedule, unix_time, .. } = self.read_timing();
+        self.has_work(manifest)
+            && ScheduleState::new(manifest, cluster_schedule, unix_time.as_secs())
+                .is_some_and(|state| state.is_snapshot_overdue())
+    }
+
+    /// Reports whether a snapshot is due or may expire.
+    pub fn has_work(&self, manifest: &Manifest) -> bool {
+        self.plan_unconfirmed_edit(manifest, self.read_timing()).is_some()
     }
 
     /// Returns the edit that brings the volume's scheduled snapshots up to date, if one is needed.
-    pub fn plan_schedule(&self, manifest: &Manifest) -> Option<Edit> {
-        self.plan_schedule_at(manifest, self.read_timing())
+    pub async fn plan_schedule(&self, manifest: &Manifest) -> Option<Edit> {
+        self.plan_confirmed_edit(manifest, self.read_timing(), false).await
     }
 
-    /// Like [`Self::plan_schedule`], for a `timing` that has just been read.
-    pub fn plan_schedule_at(&self, manifest: &Manifest, timing: ScheduleTiming) -> Option<Edit> {
+    /// Like [`Self::plan_schedule`] for a `timing` that has just been read. It takes longer, and saves a request.
+    pub async fn plan_visit(&self, manifest: &Manifest, timing: ScheduleTiming) -> Option<Edit> {
+        self.plan_confirmed_edit(manifest, timing, true).await
+    }
+
+    async fn plan_confirmed_edit(
+        &self,
+        manifest: &Manifest,
+        timing: ScheduleTiming,
+        may_wait: bool,
+    ) -> Option<Edit> {
+        let mut edit = self.plan_unconfirmed_edit(manifest, timing)?;
+        if let Edit::RunSchedule { cluster_schedule, is_expiry_enabled, .. } = &mut edit {
+            if manifest.schedule.is_some() {
+                // The volume may return to the cluster's schedule before the commit.
+                *cluster_schedule = Schedule { interval_seconds: 0, ..*cluster_schedule };
+            } else if *is_expiry_enabled {
+                if may_wait {
+                    self.retention.wait_for_periodic_read(timing.instant).await;
+                }
+                *is_expiry_enabled =
+                    self.retention.confirm_schedule(*cluster_schedule, timing.instant).await;
+            }
+        }
+        Some(edit)
+    }
+
+    fn plan_unconfirmed_edit(&self, manifest: &Manifest, timing: ScheduleTiming) -> Option<Edit> {
         let ScheduleTiming { cluster_schedule, instant, unix_time } = timing;
         let is_expiry_enabled = self.clock.lock().check_reading(instant, unix_time)
             && (manifest.schedule.is_some() || self.settings.is_cluster_retention_confirmed());
@@ -234,7 +265,7 @@ impl SnapshotScheduler {
 
     /// Returns whether a snapshot was created.
     pub async fn run_schedule(&self, manifest: Versioned<Manifest>) -> Result<bool, ApiError> {
-        let Some(edit) = self.plan_schedule(&manifest) else { return Ok(false) };
+        let Some(edit) = self.plan_schedule(&manifest).await else { return Ok(false) };
         let is_created = self.edit_router.edit_volume(manifest, edit).await?.is_some();
         if is_created {
             self.node.runtime.record_event(&crate::events::SCHEDULED_SNAPSHOT_CREATED);

@@ -135,7 +135,7 @@ impl VolumeVisitor {
         let (id, store) = (manifest.id, &self.node.store);
         let last_collection = self.collector.find_last_collection(&manifest);
         let timing = self.scheduler.read_timing();
-        let edit = self.scheduler.plan_schedule_at(&manifest, timing);
+        let edit = self.scheduler.plan_visit(&manifest, timing).await;
         // The record normally joins the next scheduled snapshot. Without one, it gets its own commit.
         let is_record_overdue = last_collection.is_some_and(|record| {
             manifest.last_collection != Some(record)

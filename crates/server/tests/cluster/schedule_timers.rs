@@ -10,6 +10,7 @@ use snapdisk_api::{
 };
 use snapdisk_emulator::FaultConfig;
 use snapdisk_format::catalog::{get_index_prefix, get_name_group};
+use snapdisk_format::cluster::CLUSTER_RECORD_KEY;
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::Schedule;
 use snapdisk_server::{Server, ServerConfig};
@@ -69,6 +70,12 @@ fn fail_requests(cluster: &Cluster, operation: Operation, key_substring: String)
     cluster.nodes.iter().for_each(|node| node.set_store_faults(faults.clone()));
 }
 
+async fn update_settings(cluster: &Cluster, request: UpdateSettingsRequest) {
+    let id = cluster.create_request_id();
+    let call = async move |it: Server| it.update_settings(id, request).await;
+    cluster.nodes[0].call(call).await.unwrap();
+}
+
 async fn list_schedule_problems(cluster: &Cluster) -> Vec<String> {
     let call = async |it: Server| it.jobs.run_schedules(Duration::ZERO, &|_| ()).await;
     let problems = cluster.nodes[0].call(call).await.unwrap().problems;
@@ -81,10 +88,9 @@ fn schedules_resume_after_the_clusters_schedule_was_off_between_two_listings() {
         let names = create_volumes(cluster).await;
         cluster.sleep(70.0).await;
         for seconds in [0, INTERVAL_SECONDS] {
-            let (id, snapshot_interval_seconds) = (cluster.create_request_id(), Some(seconds));
+            let snapshot_interval_seconds = Some(seconds);
             let request = UpdateSettingsRequest { snapshot_interval_seconds, ..Default::default() };
-            let call = async move |it: Server| it.update_settings(id, request).await;
-            cluster.nodes[0].call(call).await.unwrap();
+            update_settings(cluster, request).await;
             cluster.sleep(15.0).await;
         }
         expect_running_schedules(cluster, &names, RECOVERY_SECONDS).await;
@@ -230,5 +236,41 @@ fn jobs_name_a_volume_whose_manifest_cannot_be_written() {
         let call = async |it: Server| it.jobs.run_gc(GcRequest::default(), &|_| ()).await;
         let problems = cluster.nodes[0].call(call).await.unwrap().problems;
         assert_eq!(Vec::from_iter(problems.iter().map(|it| &it.volume)), ["unwritable"]);
+    });
+}
+
+#[test]
+fn no_snapshot_expires_by_a_retention_that_has_been_replaced() {
+    let configure = |config: &mut ServerConfig| {
+        config.maintenance.idle_requests_per_second = 1000.0;
+        config.maintenance.schedule = Schedule { interval_seconds: 5, retention_seconds: 10 };
+    };
+    run_seed(0, 2, 0, configure, async |cluster| {
+        let names = create_volumes(cluster).await;
+        let _client = cluster.connect(1, &names[0]).await;
+        cluster.sleep(100.0).await;
+        cluster.nodes[1].set_store_faults(FaultConfig {
+            error_probability: 1.0,
+            key_substring: CLUSTER_RECORD_KEY.into(),
+            ..Default::default()
+        });
+        let snapshot_retention_seconds = Some(3600);
+        let request = UpdateSettingsRequest { snapshot_retention_seconds, ..Default::default() };
+        update_settings(cluster, request).await;
+        let list_snapshots = async |name: &String| {
+            let manifest = cluster.read_manifest(name).await;
+            Vec::from_iter(manifest.iterate_visible_snapshots().map(|snapshot| snapshot.id))
+        };
+        // The commits that were planned before the reply end.
+        cluster.sleep(1.0).await;
+        let initial_lists = join_all(names.iter().map(list_snapshots)).await;
+        cluster.sleep(10.0).await;
+        assert!(list_schedule_problems(cluster).await.is_empty());
+        cluster.sleep(10.0).await;
+        for (name, initial) in names.iter().zip(initial_lists) {
+            let current = list_snapshots(name).await;
+            assert!(current.starts_with(&initial), "a snapshot of {name} has expired");
+            assert!(current.len() > initial.len(), "{name} has no new snapshot");
+        }
     });
 }
