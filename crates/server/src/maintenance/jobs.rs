@@ -10,7 +10,8 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{
-    ApiError, CheckReport, CheckRequest, GcReport, GcRequest, Problem, Progress, ScheduleReport,
+    ApiError, CheckReport, CheckRequest, ErrorCode, GcReport, GcRequest, Problem, Progress,
+    ScheduleReport,
 };
 use snapdisk_catalog::{
     RequestStart, find_scheduled_snapshot_loss, find_volume, list_complete_index,
@@ -422,7 +423,10 @@ impl JobRunner {
             }
             Job::RunSchedule => {
                 report.schedule.volume_count = 1;
-                if let Err(error) = self.run_stored_schedule(target, &mut report).await {
+                // A volume that has been deleted meanwhile needs no snapshot.
+                if let Err(error) = self.run_stored_schedule(target, &mut report).await
+                    && error.code != ErrorCode::NotFound
+                {
                     report.schedule.problems.push(describe_problem(target, error));
                 }
                 0

@@ -274,3 +274,22 @@ fn no_snapshot_expires_by_a_retention_that_has_been_replaced() {
         }
     });
 }
+
+#[test]
+fn run_of_the_schedules_ignores_the_volumes_that_are_deleted_meanwhile() {
+    run_seed(0, 1, 0, shorten_cluster_schedule, async |cluster| {
+        let names = create_volumes(cluster).await;
+        cluster.sleep(INTERVAL_SECONDS as f64).await;
+        let delete_volume = async |(index, name): (u32, &String)| {
+            cluster.sleep(f64::from(index) * 0.02).await;
+            cluster.remove_volume(name).await;
+        };
+        let run_schedules = async {
+            cluster.sleep(0.3).await;
+            list_schedule_problems(cluster).await
+        };
+        let deletions = join_all((0..).zip(&names).map(delete_volume));
+        let (problems, _) = futures::join!(run_schedules, deletions);
+        assert!(problems.is_empty(), "{problems:?}");
+    });
+}
