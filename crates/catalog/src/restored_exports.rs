@@ -4,7 +4,9 @@
 
 use futures::future::try_join;
 use snapdisk_format::manifest::{CLIENT_MARKER_PREFIX, Manifest, RestoreOrigin};
-use snapdisk_records::ObjectError;
+use snapdisk_format::request::{ResetTargets, get_reset_targets_key};
+use snapdisk_model::RequestId;
+use snapdisk_records::{ObjectError, SwapOutcome, swap_record};
 use snapdisk_store::Store;
 
 use crate::filter_index::create_empty_objects;
@@ -32,8 +34,21 @@ pub async fn find_required_reset_id(
     })
 }
 
-/// Records that all clients of the clusters whose backups were restored have been stopped.
-pub async fn reset_restored_exports(store: &Store) -> Result<(), ObjectError> {
+/// Records that all clients of the clusters whose backups were restored have been stopped. All
+/// attempts with one `request_id` act on the restores of the first, and return its `copy_id`.
+pub async fn reset_restored_exports(
+    store: &Store,
+    request_id: Option<RequestId>,
+    copy_id: Option<u64>,
+) -> Result<Option<u64>, ObjectError> {
     let markers = store.list_all(CLIENT_MARKER_PREFIX, None).await?;
-    Ok(store.delete(&Vec::from_iter(markers.into_iter().map(|marker| marker.key))).await?)
+    let marker_keys = markers.into_iter().map(|marker| marker.key).collect();
+    let mut targets = ResetTargets { marker_keys, copy_id };
+    if let Some(RequestId(id)) = request_id {
+        let (SwapOutcome::Applied(stored) | SwapOutcome::Superseded(stored)) =
+            swap_record(store, &get_reset_targets_key(id), None, targets).await?;
+        targets = stored.value;
+    }
+    store.delete(&targets.marker_keys).await?;
+    Ok(targets.copy_id)
 }

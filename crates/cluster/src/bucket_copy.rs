@@ -129,11 +129,11 @@ impl BucketCopy {
         Ok(record.has_unknown_clients.then_some(record.position.copy_id))
     }
 
-    /// Records that all clients of the original have been stopped.
-    pub async fn reset_unknown_clients(&self) -> Result<(), ObjectError> {
+    /// Records that all clients of the original have been stopped, if the bucket is the copy `copy_id`.
+    pub async fn reset_unknown_clients(&self, copy_id: Option<u64>) -> Result<(), ObjectError> {
         loop {
             let MarkerState { record, etag, .. } = self.read_record().await?;
-            if !record.has_unknown_clients {
+            if !record.has_unknown_clients || copy_id != Some(record.position.copy_id) {
                 return save_generation_record(&self.store).await;
             }
             self.swap_copy_record(etag, CopyRecord { has_unknown_clients: false, ..record })

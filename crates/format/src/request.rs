@@ -37,3 +37,20 @@ impl Record for RequestTargets {
 pub fn get_request_targets_key(id: u64) -> String {
     format!("requests/~servers/{id:016x}")
 }
+
+/// The only unknown clients that the attempts of one `reset-export --after-restore` may exclude.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResetTargets {
+    /// The objects of the markers of restored backups.
+    pub marker_keys: Vec<String>,
+    /// The copy of the bucket.
+    pub copy_id: Option<u64>,
+}
+
+impl Record for ResetTargets {
+    const MAGIC: [u8; 4] = *b"SDRX";
+}
+
+pub fn get_reset_targets_key(id: u64) -> String {
+    format!("requests/~resets/{id:016x}")
+}

@@ -143,9 +143,11 @@ async fn declare_server_lost(
 async fn reset_exports_after_restore(
     State(server): State<Server>,
     Extension(grant): Extension<Grant>,
+    Extension(request_id): Extension<RequestId>,
 ) -> HttpResult<StatusCode> {
     grant.authorize_cluster(Access::Write)?;
-    server.volumes.reset_exports_after_restore().await?;
+    let request_id = find_repeatable_id(&server, request_id);
+    server.volumes.reset_exports_after_restore_with(request_id).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -25,7 +25,16 @@ impl VolumeOperations {
 
     /// Permits the names that are refused only because the bucket is a copy, or a backup was restored.
     pub async fn reset_exports_after_restore(&self) -> Result<(), ApiError> {
-        reset_restored_exports(&self.node.store).await?;
-        Ok(self.bucket_copy.reset_unknown_clients().await?)
+        self.reset_exports_after_restore_with(None).await
+    }
+
+    /// A repetition of `request_id` permits no name that a later restore has refused.
+    pub async fn reset_exports_after_restore_with(
+        &self,
+        request_id: Option<RequestId>,
+    ) -> Result<(), ApiError> {
+        let copy_id = self.bucket_copy.find_unreset_copy().await?;
+        let copy_id = reset_restored_exports(&self.node.store, request_id, copy_id).await?;
+        Ok(self.bucket_copy.reset_unknown_clients(copy_id).await?)
     }
 }

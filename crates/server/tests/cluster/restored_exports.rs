@@ -1,5 +1,6 @@
 //! Names without a token stay refused after the restore of another cluster's backup, until a reset.
 
+use snapdisk_api::RequestId;
 use snapdisk_catalog::{BareName, find_required_reset_id};
 use snapdisk_format::manifest::CLIENT_MARKER_PREFIX;
 use snapdisk_nbd::Client;
@@ -61,5 +62,25 @@ fn reset_for_a_copy_of_the_bucket_does_not_cover_a_later_restore() {
         assert!(!is_reset().await);
         reset_export().await;
         assert!(is_reset().await);
+    });
+}
+
+#[test]
+fn repeated_reset_does_not_cover_a_later_restore() {
+    run_cluster(1, async |cluster| {
+        replace_backed_up_cluster(cluster).await;
+        let reset_exports = async |id| {
+            let id = Some(RequestId(id));
+            let reset =
+                async move |it: Server| it.volumes.reset_exports_after_restore_with(id).await;
+            cluster.nodes[0].call(reset).await.unwrap();
+            is_name_accepted(cluster).await
+        };
+        cluster.request_restore(Default::default()).await.unwrap();
+        assert!(reset_exports(1).await);
+        cluster.remove_volume("a").await;
+        assert!(cluster.request_restore(Default::default()).await.unwrap().needs_export_reset);
+        assert!(!reset_exports(1).await);
+        assert!(reset_exports(2).await);
     });
 }
