@@ -292,7 +292,21 @@ impl Administration {
 
     /// Returns the running incarnation of the server named `name`.
     async fn find_member(&self, name: &str) -> Result<Incarnation, ApiError> {
-        let members = self.membership.refresh_members().await?;
+        let is_refreshed = self.membership.try_refresh_members().await;
+        match self.select_member(&self.membership.get_members(), name).await {
+            // A refusal needs a current list.
+            Err(_) if !is_refreshed => {
+                self.select_member(&self.membership.refresh_members().await?, name).await
+            }
+            result => result,
+        }
+    }
+
+    async fn select_member(
+        &self,
+        members: &[Incarnation],
+        name: &str,
+    ) -> Result<Incarnation, ApiError> {
         let named: Vec<_> = members.iter().filter(|member| member.name == name).collect();
         let answers = join_all(named.iter().map(|member| self.peers.is_reachable(member))).await;
         let running = named.iter().zip(answers).filter(|(_, is_reachable)| *is_reachable);

@@ -49,7 +49,7 @@ pub use peers::Peers;
 pub use placement::drain::Drain;
 pub use placement::moves::{ImportHistory, MoveVolume, Mover};
 pub use placement::store_path::ProbeStore;
-pub use placement::warm_up::{ListCachedPieces, ReadCachedPieces, WarmVolume};
+pub use placement::warm_up::{ListCachedPieces, PrepareAcquisition, ReadCachedPieces, WarmVolume};
 pub use placement::{AcquireVolume, Placement, Placer, VolumeLocation};
 pub use probes::{ConfirmOwnership, GetStatus, Ping, ReportClosedLog};
 pub use request::{RequestHandlers, ServerRequest, VolumeRequest};

@@ -8,6 +8,8 @@
 pub enum Feature {
     /// The tasks of backups, and [`crate::manifest::Manifest::restored_from`].
     Backups,
+    /// The source of a move checks its target until the release.
+    MoveTargetChecks,
     /// Every collector keeps a snapshot that has a hold, so its gateway needs no lease.
     SnapshotHolds,
     /// A sharded cluster that is created with this feature keeps all objects of a name on one shard.
@@ -78,6 +80,7 @@ impl Feature {
     pub fn get_format_version(self) -> u16 {
         match self {
             Self::Backups => 4,
+            Self::MoveTargetChecks => 5,
             Self::SnapshotHolds => 4,
             Self::ColocatedNames => 4,
             Self::ChildEntries | Self::MaintenanceRecords | Self::ChangeReports => 4,

@@ -7,8 +7,8 @@ use serde::Deserialize;
 use snapdisk_cluster::{
     AcquireVolume, Cluster, ConfirmOwnership, DetachVolume, Drain, FenceLog, FindOpenConnections,
     GetStatus, ImportHistory, JoinPeerSet, ListCachedPieces, MoveVolume, PeerHeartbeat, Ping,
-    ProbeStore, ReadCachedPieces, ReadExtent, ReportClosedLog, RequestHandlers, VoteOnEviction,
-    VoteOnExit, WarmVolume,
+    PrepareAcquisition, ProbeStore, ReadCachedPieces, ReadExtent, ReportClosedLog, RequestHandlers,
+    VoteOnEviction, VoteOnExit, WarmVolume,
 };
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_protocol::encode_message;
@@ -117,6 +117,7 @@ define_requests! {
         MeasureVolumes => usage_reporter,
         PeerHeartbeat,
         Ping,
+        PrepareAcquisition,
         ProbeStore,
         ReadCachedPieces,
         ReadClock,

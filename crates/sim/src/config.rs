@@ -177,6 +177,7 @@ fn draw_engine(random: &Random) -> EngineConfig {
         checkpoint_logged_bytes: random.pick_item(&[64 * KIB, 64 * MIB, 64 * MIB]),
         dirty_block_budget: random.pick_item(&[64, 1 << 20, 1 << 20]),
         lease_duration: pick_milliseconds(random, &[900, 1_500]),
+        key_write_interval: None,
         confirmation: if random.draw_bool(0.8) {
             ConfirmationMode::Peers
         } else {

@@ -59,6 +59,8 @@ pub struct EngineConfig {
     /// memory of their index, about 100 bytes for each scattered block.
     pub dirty_block_budget: u64,
     pub lease_duration: Duration,
+    /// The least time between two writes of one key, if the store has such a limit.
+    pub key_write_interval: Option<Duration>,
     pub confirmation: ConfirmationMode,
     /// An attachment expires once its gateway has been absent for this long.
     pub attachment_timeout: Duration,
@@ -98,6 +100,7 @@ impl Default for EngineConfig {
             checkpoint_logged_bytes: 64 << 20,
             dirty_block_budget: 1 << 20,
             lease_duration: Duration::from_millis(1500),
+            key_write_interval: None,
             confirmation: ConfirmationMode::Peers,
             attachment_timeout: Duration::from_secs(600),
             max_snapshot_count: snapdisk_catalog::MAX_SNAPSHOT_COUNT,

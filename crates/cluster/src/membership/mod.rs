@@ -13,6 +13,7 @@ pub(crate) mod replicated_logs;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -31,6 +32,8 @@ pub(crate) const MEMBER_PREFIX: &str = "cluster/members/";
 
 /// The number of members that monitor each member.
 pub(crate) const MONITOR_COUNT: usize = 3;
+
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 
 const MEMBER_CONTENT: &[u8] = &[0; (FORMAT_VERSION - BASE_FORMAT_VERSION) as usize];
 
@@ -129,6 +132,17 @@ impl Membership {
         let members = Arc::new(Vec::from_iter(members.into_iter().map(|it| it.incarnation)));
         *self.members.lock() = members.clone();
         Ok(members)
+    }
+
+    /// Like [`Self::refresh_members`], but keeps the previous list and returns `false` after an error or a
+    /// timeout. So the outage of the list's shard stops no move of a volume on another.
+    pub(crate) async fn try_refresh_members(&self) -> bool {
+        let result = self.node.runtime.timeout(REFRESH_TIMEOUT, self.refresh_members()).await;
+        let is_refreshed = matches!(result, Ok(Ok(_)));
+        if !is_refreshed {
+            tracing::warn!(?result, "using the previous list of members");
+        }
+        is_refreshed
     }
 
     /// Closes the replicated log of `member`, whose own log is closed, and reclaims both logs unless

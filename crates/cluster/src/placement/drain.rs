@@ -48,7 +48,7 @@ impl ServerRequest for Drain {
     type Response = DrainReport;
 
     async fn execute(self, drainer: &Arc<Drainer>) -> Result<DrainReport, ApiError> {
-        drainer.membership.refresh_members().await?;
+        drainer.membership.try_refresh_members().await;
         let _request_lock = drainer.request_lock.read().await;
         // Others see this server as draining from now on, so no two count on each other.
         let check_lock = drainer.node.drain_check_lock.write().await;
@@ -267,10 +267,8 @@ impl Drainer {
     async fn release_all_volumes(&self, engine: &Engine, deadline: Instant) {
         let runtime = &self.node.runtime;
         let move_volumes = async {
-            if !engine.list_volumes().is_empty()
-                && let Err(error) = self.membership.refresh_members().await
-            {
-                tracing::warn!(%error, "using the previous list of members");
+            if !engine.list_volumes().is_empty() {
+                self.membership.try_refresh_members().await;
             }
             self.move_all_volumes().await
         };

@@ -4,16 +4,19 @@
 //! callers back until the target has it, so that none of them acquires it first.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::future::join_all;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, ErrorCode, RequestId};
 use snapdisk_catalog::{Edit, UserEdit, check_not_refused, is_request_applied};
-use snapdisk_format::VolumeId;
-use snapdisk_format::manifest::{Incarnation, Manifest};
-use snapdisk_runtime::Watch;
+use snapdisk_format::manifest::{Durability, Incarnation, Manifest};
+use snapdisk_format::{Feature, VolumeId};
+use snapdisk_runtime::{Instant, Watch};
 use snapdisk_volume::edit_owned_volume;
 use snapdisk_volume::volume::{ReleaseKind, Volume, VolumeError};
 
@@ -26,9 +29,14 @@ use crate::node::{Node, Phase};
 use crate::peers::Peers;
 use crate::placement::AcquireVolume;
 use crate::placement::load_sampling::{LoadSampler, Targets};
-use crate::placement::warm_up::WarmVolume;
+use crate::placement::warm_up::{PrepareAcquisition, WarmVolume};
 use crate::probes::ConfirmOwnership;
 use crate::request::{ServerRequest, VolumeRequest};
+
+/// The time between the checks of a move's target, while its release waits for checkpoints or for the store.
+const TARGET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A release needs an answer of its target that is at most this old. An unused replica set lasts twice as long.
+const MAX_TARGET_CHECK_AGE: Duration = Duration::from_secs(5);
 
 /// Returns the name of the new owner.
 #[derive(Clone, Serialize, Deserialize)]
@@ -57,7 +65,7 @@ impl VolumeRequest for MoveVolume {
         let target = match &self.target {
             Some(target) => target,
             None => {
-                mover.membership.refresh_members().await?;
+                mover.membership.try_refresh_members().await;
                 let class = volume.get_manifest().settings.durability;
                 let mut targets =
                     mover.sampler.sample_move_targets(class, Targets::SINGLE_SAMPLE_COUNT).await;
@@ -166,7 +174,40 @@ impl Mover {
         edit: Edit,
     ) -> Result<(), OwnerError> {
         let engine = self.node.get_latest_engine();
+        self.check_target(volume, engine.get_incarnation()).await?;
         self.hand_over_volume(volume, engine.get_incarnation(), Some(edit)).await.map(drop)
+    }
+
+    /// Succeeds if `target` is ready to acquire `volume`. This server is the target of a change of the class.
+    async fn check_target(&self, volume: &Volume, target: &Incarnation) -> Result<(), ApiError> {
+        let Node { runtime, store, config, .. } = &*self.node;
+        let class = volume.get_manifest().settings.durability;
+        if self.node.is_self(target) {
+            if class == Durability::Store {
+                let engine = self.node.get_latest_engine();
+                runtime.timeout(config.handover_timeout, engine.prepare_replica_set()).await.ok();
+            }
+            return Ok(());
+        }
+        match store.is_feature_active(Feature::MoveTargetChecks) {
+            true => self.failure_detector.call_peer(target, PrepareAcquisition(class)).await,
+            false => self.failure_detector.call_peer(target, WarmVolume(volume.get_id())).await,
+        }
+    }
+
+    /// Stores the time of each success in `checked_at`.
+    async fn repeat_target_checks(
+        &self,
+        volume: &Volume,
+        target: &Incarnation,
+        checked_at: &Mutex<Instant>,
+    ) -> Infallible {
+        loop {
+            self.node.runtime.sleep(TARGET_CHECK_INTERVAL).await;
+            if self.check_target(volume, target).await.is_ok() {
+                *checked_at.lock() = self.node.runtime.now();
+            }
+        }
     }
 
     async fn hand_over_volume(
@@ -175,29 +216,43 @@ impl Mover {
         target: &Incarnation,
         edit: Option<Edit>,
     ) -> Result<Incarnation, OwnerError> {
-        let id = volume.get_id();
+        let (id, checked_at) = (volume.get_id(), self.node.runtime.now());
         let moving_volumes = &self.moving_volumes;
         moving_volumes.wait_for(|volumes| volumes.insert(id).then_some(())).await;
         let (sender, receiver) = oneshot::channel();
         let (mover, volume, target) = (self.clone(), volume.clone(), target.clone());
         self.node.runtime.spawn_detached(async move {
-            let result = mover.release_to_target(&volume, &target, edit).await;
+            let result = mover.release_to_target(&volume, &target, checked_at, edit).await;
             mover.moving_volumes.update(|volumes| volumes.remove(&id));
             let _ = sender.send(result);
         });
         receiver.await.map_err(OwnerError::create_retry)?
     }
 
+    /// `checked_at` is the time of the last answer of `target`.
     async fn release_to_target(
         &self,
         volume: &Volume,
         target: &Incarnation,
+        checked_at: Instant,
         edit: Option<Edit>,
     ) -> Result<Incarnation, OwnerError> {
-        let runtime = self.node.runtime.clone();
-        let apply =
-            move |manifest: &mut _| edit.map(|edit| edit.apply(&runtime, manifest)).transpose();
-        volume.release(ReleaseKind::Always, apply).await??;
+        let (runtime, name) = (self.node.runtime.clone(), target.name.clone());
+        let checked_at = Arc::new(Mutex::new(checked_at));
+        let checks = self.repeat_target_checks(volume, target, &checked_at);
+        let last_check = checked_at.clone();
+        let apply = move |manifest: &mut _| {
+            if runtime.now() - *last_check.lock() > MAX_TARGET_CHECK_AGE {
+                runtime.mark_coverage("move_target_lost");
+                return Err(OwnerError::Retry(format!("server {name} cannot take the volume")));
+            }
+            Ok(edit.as_ref().map(|edit| edit.apply(&runtime, manifest)).transpose()?)
+        };
+        tokio::select! {
+            biased;
+            result = volume.release(ReleaseKind::Always, apply) => result??,
+            never = Box::pin(checks) => match never {},
+        };
         let manifest = volume.get_manifest();
         let mut request = AcquireVolume::new(&manifest);
         request.history = self.node.connections.export_history(manifest.id, manifest.epoch);

@@ -72,6 +72,30 @@ impl ServerRequest for WarmVolume {
     }
 }
 
+/// Succeeds if the target of a move can still acquire the volume. Keeps its replica set, which would
+/// otherwise end during a long checkpoint. Needs [`snapdisk_format::Feature::MoveTargetChecks`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct PrepareAcquisition(pub(super) Durability);
+
+impl ServerRequest for PrepareAcquisition {
+    const NAME: &str = "PrepareAcquisition";
+    type Handler = Arc<Node>;
+    type Response = ();
+
+    async fn execute(self, node: &Arc<Node>) -> Result<(), ApiError> {
+        let engine = node.get_latest_engine();
+        if self.0 == Durability::Replicated {
+            let preparation = engine.prepare_replica_set();
+            node.runtime.timeout(node.config.handover_timeout, preparation).await.ok();
+        }
+        if node.is_draining() || engine.get_lease_start().is_none() {
+            let message = format!("server {} is draining or has no lease", node.name);
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
+        }
+        Ok(())
+    }
+}
+
 async fn copy_cache(
     node: &Node,
     peers: &Peers,

@@ -30,6 +30,7 @@ mod maintenance;
 mod maintenance_cost;
 mod move_limits;
 mod moves;
+mod pauses;
 mod peer_fetches;
 mod protocol_versions;
 mod reconnection;

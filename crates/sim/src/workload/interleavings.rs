@@ -6,6 +6,7 @@ mod cloned_gateways;
 mod gateway;
 mod handover;
 mod lost_objects;
+mod moves;
 mod pauses;
 mod peer_sets;
 mod rebuilt_logs;
@@ -97,6 +98,7 @@ pub enum Interleaving {
     ClonedGateway,
     Handover,
     CollectionDuringAttach,
+    MoveWithoutPuts,
 }
 
 impl Interleaving {
@@ -132,6 +134,7 @@ impl Interleaving {
         Self::DuplicateDrain,
         Self::StoppedClock,
         Self::PeerSetPause,
+        Self::MoveWithoutPuts,
         Self::LateRenewal,
         Self::CollectionBeforePin,
         Self::EffectDuringRefusal,
@@ -228,6 +231,7 @@ impl Workload {
             Interleaving::RevertedState => round.revert_state_and_lose_entry().await,
             Interleaving::StoppedClock => round.read_after_clock_stop().await,
             Interleaving::PeerSetPause => round.read_after_peer_set_pause().await,
+            Interleaving::MoveWithoutPuts => round.move_without_puts().await,
             Interleaving::LateRenewal => round.delay_last_renewal().await,
             Interleaving::CollectionBeforePin => round.collect_before_pin().await,
             Interleaving::EffectDuringRefusal => round.apply_request_during_refusal().await,

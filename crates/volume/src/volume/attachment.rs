@@ -170,7 +170,7 @@ impl Volume {
                 manifest.reverse_expiry(ExportToken(runtime.random_u64()));
                 Ok(())
             };
-            volume.commit_attachment(check, edit).await?;
+            volume.commit_attachment(check, 0, edit).await?;
             runtime.mark_coverage("attachment_expiry_reversed");
             let (name, attachment) = (&volume.get_manifest().name, id.compute_digest());
             tracing::info!(volume = %volume.0.id, name, %attachment, "an expired attachment continues");
@@ -224,15 +224,18 @@ impl Volume {
     }
 
     /// Stores `edit` with all applied writes, in a spill if damage prevents a checkpoint.
+    /// `own_session_count` sessions belong to the caller, so the pause does not affect them.
     async fn commit_attachment(
         &self,
         check: impl Fn(&State) -> Result<(), VolumeError>,
+        own_session_count: usize,
         edit: impl Fn(&mut Manifest) -> Result<(), Infallible>,
     ) -> Result<(), VolumeError> {
+        self.probe_manifest(&check, own_session_count).await?;
         match self.checkpoint_exclusively(&check, &edit).await {
             Err(VolumeError::Object(error)) if error.is_damage() => {
                 self.0.context.runtime.mark_coverage("attachment_changed_with_spill");
-                self.run_paused(check, self.write_spill(edit)).await
+                self.spill_exclusively(check, edit).await
             }
             result => result.map(drop),
         }
@@ -265,7 +268,8 @@ impl Volume {
             Ok::<_, Infallible>(())
         };
         let previous = self.get_manifest().attachment.clone();
-        self.commit_attachment(check, edit).await?;
+        let own_session_count = matches!(detach_kind, DetachKind::Clean { .. }).into();
+        self.commit_attachment(check, own_session_count, edit).await?;
         let (volume, name) = (self.0.id, &self.get_manifest().name);
         if let Some(Attachment { position, holder, .. }) = previous {
             let is_clean = matches!(detach_kind, DetachKind::Clean { .. });

@@ -10,7 +10,8 @@ use snapdisk_format::{EntryNumber, LogId};
 use snapdisk_log::lease::Fenced;
 use snapdisk_runtime::Instant;
 
-use super::checkpoint::{MAX_PAUSED_BLOCK_COUNT, keep_manifest};
+use super::checkpoint::keep_manifest;
+use super::pause::MAX_PAUSED_BLOCK_COUNT;
 use super::state::{CheckpointStatus, State};
 use super::{DetachKind, Volume, VolumeError};
 use crate::config::CommitMode;

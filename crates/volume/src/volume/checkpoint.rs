@@ -2,12 +2,10 @@
 
 use std::convert::Infallible;
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use snapdisk_blockmap::map::{Change, Relocation, write_root};
 use snapdisk_blockmap::object_cache::ObjectCache;
 use snapdisk_catalog::LOSS_REPLY_DELAY;
@@ -25,13 +23,6 @@ use super::overlay::Layer;
 use super::state::{FrozenWrites, State};
 use super::{Reply, Volume, VolumeError};
 
-/// An exclusive checkpoint pauses the volume once at most this many blocks remain to be written.
-pub(super) const MAX_PAUSED_BLOCK_COUNT: u64 = 256;
-/// The same with each block of a TRIM counted, since a checkpoint reads the map pages of its range.
-const MAX_PAUSED_RANGE_BLOCK_COUNT: u64 = 64 << 10;
-const MAX_PREPARATORY_CHECKPOINTS: usize = 2;
-/// Lets an exclusive checkpoint complete on a store that is too slow for a continuous lease.
-const MAX_PAUSE_INTERRUPTIONS: usize = 2;
 const EXTENTS_PER_YIELD: usize = 2048;
 /// After this time, which includes its wait for a slot, a checkpoint competes equally with requests
 /// for the CPUs. Otherwise its log entries could leave the cache. A paced upload takes half as long.
@@ -94,11 +85,11 @@ impl Volume {
     }
 
     /// Saves every applied write, applies `edit` and gives up ownership, all in one CAS. If `edit`
-    /// fails, the volume keeps serving.
+    /// fails, the volume keeps serving. Only the last call of `edit` has an effect.
     pub async fn release<T: Send + 'static, E: Send + 'static>(
         &self,
         kind: ReleaseKind,
-        edit: impl FnOnce(&mut Manifest) -> Result<T, E> + Send + 'static,
+        edit: impl Fn(&mut Manifest) -> Result<T, E> + Send + Sync + 'static,
     ) -> Result<Result<T, E>, VolumeError> {
         let edit = move |manifest: &mut Manifest| {
             let output = edit(manifest)?;
@@ -132,6 +123,7 @@ impl Volume {
         };
         self.run_serialized(async move |volume| match kind {
             ReleaseKind::Discard | ReleaseKind::DiscardIfUnused => {
+                volume.probe_manifest(check, 0).await?;
                 volume
                     .run_paused(
                         check,
@@ -140,7 +132,9 @@ impl Volume {
                     .await
             }
             _ => {
-                volume.repair_manifest().await?;
+                if !volume.probe_manifest(check, 0).await? {
+                    volume.repair_manifest().await?;
+                }
                 volume.checkpoint_exclusively(check, edit).await
             }
         })
@@ -190,67 +184,8 @@ impl Volume {
         receiver.await.unwrap_or(Err(VolumeError::Fenced))
     }
 
-    /// Stores `edit` with a checkpoint that no write can follow until the outcome is known.
-    pub(super) async fn checkpoint_exclusively<T, E>(
-        &self,
-        check: impl Fn(&State) -> Result<(), VolumeError>,
-        mut edit: impl FnOnce(&mut Manifest) -> Result<T, E>,
-    ) -> Result<Result<T, E>, VolumeError> {
-        let mut interruption_count = 0;
-        loop {
-            self.write_preparatory_checkpoints(&check).await?;
-            // Either the CAS takes the edit, or a store outage withdraws it and ends the pause.
-            let (pending_edit, mut withdrawn_edit) = (Mutex::new(Some(edit)), None);
-            let apply_edit = |manifest: &mut Manifest| {
-                pending_edit.lock().take().map(|edit| edit(manifest)).transpose()
-            };
-            let is_interruptible =
-                self.is_replicated() && interruption_count < MAX_PAUSE_INTERRUPTIONS;
-            let update = async {
-                let mut checkpoint = pin!(self.write_checkpoint(Relocation::default(), apply_edit));
-                tokio::select! {
-                    biased;
-                    result = &mut checkpoint => return result,
-                    () = self.wait_for_store_outage(), if is_interruptible => {}
-                }
-                withdrawn_edit = pending_edit.lock().take();
-                if withdrawn_edit.is_some() {
-                    self.0.context.runtime.mark_coverage("pause_interrupted");
-                    self.0.state.update(State::resume_requests);
-                }
-                checkpoint.await
-            };
-            if let Some(result) = self.run_paused(&check, update).await?.transpose() {
-                return Ok(result);
-            }
-            edit = withdrawn_edit.expect("an edit without a result has been withdrawn");
-            interruption_count += 1;
-        }
-    }
-
-    /// Reduces the writes that a checkpoint has to upload during a pause.
-    async fn write_preparatory_checkpoints(
-        &self,
-        check: impl Fn(&State) -> Result<(), VolumeError>,
-    ) -> Result<(), VolumeError> {
-        for _ in 0..MAX_PREPARATORY_CHECKPOINTS {
-            let dirty_block_count = self.get_status().dirty_block_count;
-            let has_large_range = |state: &State| {
-                let all_blocks = BlockIndex(0)..BlockIndex::MAX;
-                state.get_overlay().limit_range(all_blocks.clone(), MAX_PAUSED_RANGE_BLOCK_COUNT)
-                    != all_blocks
-            };
-            if dirty_block_count <= MAX_PAUSED_BLOCK_COUNT && !self.0.state.read(has_large_range) {
-                break;
-            }
-            self.0.state.read(&check)?;
-            let Ok(()) = self.write_checkpoint(Relocation::default(), keep_manifest).await?;
-        }
-        Ok(())
-    }
-
     /// See [`crate::Engine::set_log_unavailable`].
-    async fn wait_unless_log_is_unavailable<E>(
+    pub(super) async fn wait_unless_log_is_unavailable<E>(
         &self,
         wait: impl Future<Output = Result<(), E>>,
     ) -> Result<(), E> {
@@ -263,26 +198,6 @@ impl Volume {
                 Ok(())
             }
         }
-    }
-
-    pub(super) async fn run_paused<T>(
-        &self,
-        check: impl Fn(&State) -> Result<(), VolumeError>,
-        update: impl Future<Output = Result<T, VolumeError>>,
-    ) -> Result<T, VolumeError> {
-        // A pause without the lease would only delay requests that could be applied meanwhile.
-        // So would one whose checkpoint waits for evicted batches.
-        self.wait_unless_log_is_unavailable(self.0.log.wait_for_outage_recovery()).await?;
-        self.0.state.update(|state| {
-            state.check_not_ended()?;
-            check(state).map(|()| state.pause_requests())
-        })?;
-        let result = update.await;
-        // After `Fenced` the CAS may have been applied, so nothing more may be served.
-        if !matches!(result, Err(VolumeError::Fenced)) {
-            self.0.state.update(State::resume_requests);
-        }
-        result
     }
 
     /// Uploads all applied writes, then stores the new root together with `edit`.
@@ -366,8 +281,8 @@ impl Volume {
         changes
     }
 
-    /// Stores `next` with `edit` applied, or without it if it fails. `covered` is the end of the
-    /// frozen writes, if `next` contains them.
+    /// Stores `next` with `edit` applied, or without it if it fails or its pause has been revoked.
+    /// `covered` is the end of the frozen writes, if `next` contains them.
     pub(super) async fn swap_manifest<T, E>(
         &self,
         mut next: Manifest,
@@ -379,14 +294,17 @@ impl Volume {
         self.wait_unless_log_is_unavailable(lease.wait_until_held()).await?;
         let mut edited = next.clone();
         let output = edit(&mut edited);
+        let mut manifest = self.get_manifest();
         if output.is_ok() {
+            self.fence_earlier_owner(&edited).await?;
+            archive_manifest_requests(&context.store, &manifest, &mut edited).await?;
+        }
+        // Nothing is awaited from here to the CAS.
+        if self.0.state.update(State::confirm_pause) && output.is_ok() {
             next = edited;
         }
-        self.fence_earlier_owner(&next).await?;
         let is_release = next.owner.is_none();
         let ends_epoch = is_release || next.is_epoch_complete;
-        let mut manifest = self.get_manifest();
-        archive_manifest_requests(&context.store, &manifest, &mut next).await?;
         self.0.state.update(|state| state.record_write_cache(&mut next));
         let may_mark = context.request_peer_set();
         self.0.state.update(|state| state.record_mark(&mut next, may_mark, covered.is_some()));

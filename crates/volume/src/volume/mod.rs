@@ -13,6 +13,7 @@ mod io_totals;
 mod manifest_lock;
 mod mark;
 mod overlay;
+mod pause;
 mod pipeline;
 mod read;
 mod registry;

@@ -92,13 +92,19 @@ impl Volume {
         let context = &self.0.context;
         let key = get_manifest_key(self.0.id);
         if find_record_damage::<Manifest>(&context.store, &key).await?.is_some() {
-            let force_write = |manifest: &mut Manifest| {
-                manifest.commit_id = context.runtime.random_u64();
-                Ok::<_, Infallible>(())
-            };
-            let Ok(()) =
-                self.swap_manifest(self.get_manifest().value.clone(), None, force_write).await?;
+            self.rewrite_manifest().await?;
         }
+        Ok(())
+    }
+
+    /// Stores the manifest although it is unchanged, which also repairs it. Needs the manifest lock.
+    pub(super) async fn rewrite_manifest(&self) -> Result<(), VolumeError> {
+        let force_write = |manifest: &mut Manifest| {
+            manifest.commit_id = self.0.context.runtime.random_u64();
+            Ok::<_, Infallible>(())
+        };
+        let Ok(()) =
+            self.swap_manifest(self.get_manifest().value.clone(), None, force_write).await?;
         Ok(())
     }
 }

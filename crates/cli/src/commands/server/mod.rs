@@ -39,6 +39,7 @@ use crate::process::{
     start_logging,
 };
 
+const KEY_WRITE_INTERVAL: Duration = Duration::from_secs(1);
 /// The default on a store that allows one write a second to a key. A lease has three renewals.
 const KEY_WRITE_LIMIT_LEASE_DURATION: Duration = Duration::from_millis(3600);
 /// Holds a burst of connections, such as that of thousands of concurrent forks.
@@ -92,6 +93,8 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
     let (backend, key_write_limits) = extend_start_timeout(open_store).await?;
     let store = Store::new(runtime.clone(), backend.clone(), StoreConfig::default());
     extend_start_timeout(refuse_backup_location(&store)).await?;
+    config.engine.key_write_interval =
+        key_write_limits.contains(&true).then_some(KEY_WRITE_INTERVAL);
     if key_write_limits.contains(&true) && settings.lease_duration.is_none() {
         let lease_duration = KEY_WRITE_LIMIT_LEASE_DURATION;
         tracing::info!(?lease_duration, "the store limits the rate of writes to one key");

@@ -234,7 +234,7 @@ impl State {
                 manifest.last_write_loss.compute_added_age(&self.manifest.last_write_loss);
             self.manifest_stored_at =
                 added_age.map_or(now, |age| now.min(self.manifest_stored_at + age));
-            self.manifest = manifest;
+            (self.manifest, self.manifest_confirmed_at) = (manifest, now);
         }
         self.mark.is_changing = false;
         self.write_cache.may_be_disabled = self.manifest.is_write_cache_disabled;

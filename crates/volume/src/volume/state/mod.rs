@@ -45,12 +45,15 @@ use crate::config::EngineConfig;
 pub(super) struct State {
     config: Arc<EngineConfig>,
     phase: Phase,
+    pause_edit: PauseEdit,
     /// The server is about to exit, so a pause does not end.
     is_stopping: bool,
     /// The last manifest that is known to be stored.
     manifest: Arc<Versioned<Manifest>>,
     /// A time at which the last write loss had at least the age that `manifest` records.
     manifest_stored_at: Instant,
+    /// When the response to the PUT of `manifest` arrived.
+    manifest_confirmed_at: Instant,
     mark: mark::MarkState,
     overlay: Overlay,
     is_replay_pending: bool,
@@ -108,6 +111,16 @@ enum Phase {
     Ended(VolumeError),
 }
 
+/// The status of the edit that the latest pause is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum PauseEdit {
+    Unsent,
+    /// The volume serves again, so the update in progress must not store it.
+    Revoked,
+    /// Its CAS may have been applied.
+    Sent,
+}
+
 impl State {
     /// The volume's content is the root of `manifest`, and then `replayed_batches`.
     pub fn new(
@@ -140,8 +153,10 @@ impl State {
         let first_position = SegmentPosition { epoch: manifest.epoch, sequence };
         Self {
             phase: Phase::Serving,
+            pause_edit: PauseEdit::Unsent,
             is_stopping: false,
             manifest_stored_at: now,
+            manifest_confirmed_at: now,
             mark: Default::default(),
             overlay,
             is_replay_pending: attachment.is_some_and(|attachment| attachment.is_replay_pending),
@@ -242,7 +257,31 @@ impl State {
         self.flush_applied_writes()
     }
 
+    /// Ends the pause before its update, unless its CAS is sent. Returns whether it has ended.
+    pub fn revoke_pause(&mut self) -> bool {
+        if self.phase != Phase::Paused || self.is_stopping || self.pause_edit == PauseEdit::Sent {
+            return false;
+        }
+        (self.phase, self.pause_edit) = (Phase::Serving, PauseEdit::Revoked);
+        true
+    }
+
+    /// Precedes each CAS of the manifest. Returns `false` if its pause has been revoked.
+    pub fn confirm_pause(&mut self) -> bool {
+        if self.phase == Phase::Paused && self.pause_edit == PauseEdit::Unsent {
+            self.pause_edit = PauseEdit::Sent;
+        }
+        self.pause_edit != PauseEdit::Revoked
+    }
+
+    /// Returns the time from which a store with a limit for each key accepts the next manifest.
+    pub fn find_throttling_end(&self) -> Option<Instant> {
+        Some(self.manifest_confirmed_at + self.config.key_write_interval?)
+    }
+
+    /// Follows the update of a pause, also if that pause has been revoked.
     pub fn resume_requests(&mut self) {
+        self.pause_edit = PauseEdit::Unsent;
         if self.phase == Phase::Paused && !self.is_stopping {
             self.phase = Phase::Serving;
         }
