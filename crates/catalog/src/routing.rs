@@ -32,6 +32,12 @@ pub trait Router: Send + Sync {
         manifest: Versioned<Manifest>,
         edit: Edit,
     ) -> Result<EditOutcome, CatalogError>;
+
+    /// Returns once the owner of a volume with a damaged manifest has restored that manifest, or can
+    /// no longer reply to clients. A router that delivers deletions to other servers must implement it.
+    async fn repair_or_fence_owner(&self, _volume: VolumeId) -> Result<(), CatalogError> {
+        Ok(())
+    }
 }
 
 /// Applies `edit` to the newest volume called `name`, which may be any text. A repeated request
@@ -77,6 +83,7 @@ pub async fn edit_expected_volume(
         ) if !is_access_scoped() => {
             check_archive(store, name, request_id).await?;
             require_expected_id(record.volume)?;
+            router.repair_or_fence_owner(record.volume).await?;
             discard_damaged_manifest(runtime, store, record.volume, name, Some(request_id)).await?
         }
         (result, _) => result.map_err(|error| create_unreadable_manifest_error(name, error))?,

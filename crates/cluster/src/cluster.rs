@@ -45,6 +45,7 @@ use crate::settings::format_conversion::convert_old_format;
 use crate::settings::record::ClusterRecordCache;
 use crate::settings::upgrade::FormatUpgrader;
 use crate::settings::{SettingsManager, open_cluster_record};
+use crate::unknown_owner::UnknownOwnerFence;
 
 /// The volumes of an older incarnation are treated like those of another server.
 const MAX_EARLIER_LOG_COUNT: usize = 64;
@@ -84,6 +85,16 @@ impl Deref for Cluster {
 }
 
 impl ClusterParts {
+    pub fn create_unknown_owner_fence(&self) -> UnknownOwnerFence {
+        UnknownOwnerFence {
+            node: self.node.clone(),
+            membership: self.membership.clone(),
+            peers: self.peers.clone(),
+            failure_detector: self.failure_detector.clone(),
+            fencer: self.fencer.clone(),
+        }
+    }
+
     fn new(
         node: Arc<Node>,
         record: &Arc<ClusterRecordCache>,

@@ -28,6 +28,7 @@ mod request;
 mod routing;
 mod segment_homes;
 mod settings;
+mod unknown_owner;
 mod volume_tasks;
 
 pub use absent_connections::{FindOpenConnections, query_absent_connections};
@@ -56,4 +57,5 @@ pub use request::{RequestHandlers, ServerRequest, VolumeRequest};
 pub use routing::{IfOwnerless, Routed, VolumeRouter};
 pub use segment_homes::ReadExtent;
 pub use settings::SettingsManager;
+pub use unknown_owner::{RepairOwnedManifest, UnknownOwnerFence};
 pub use volume_tasks::VolumeTasks;

@@ -10,6 +10,8 @@ pub enum Feature {
     Backups,
     /// The source of a move checks its target until the release.
     MoveTargetChecks,
+    /// A forced deletion asks each server to repair the damaged manifest of a volume that it owns.
+    OwnerRepair,
     /// Every collector keeps a snapshot that has a hold, so its gateway needs no lease.
     SnapshotHolds,
     /// A sharded cluster that is created with this feature keeps all objects of a name on one shard.
@@ -80,7 +82,7 @@ impl Feature {
     pub fn get_format_version(self) -> u16 {
         match self {
             Self::Backups => 4,
-            Self::MoveTargetChecks => 5,
+            Self::MoveTargetChecks | Self::OwnerRepair => 5,
             Self::SnapshotHolds => 4,
             Self::ColocatedNames => 4,
             Self::ChildEntries | Self::MaintenanceRecords | Self::ChangeReports => 4,

@@ -14,7 +14,7 @@ use snapdisk_catalog::{
 };
 use snapdisk_cluster::{
     Cluster, IfOwnerless, Membership, Mover, Node, OwnerError, Peers, Placement, Routed,
-    ServerRequest, VolumeRequest, VolumeRouter, query_absent_connections,
+    ServerRequest, UnknownOwnerFence, VolumeRequest, VolumeRouter, query_absent_connections,
 };
 use snapdisk_format::catalog::IndexEntry;
 use snapdisk_format::manifest::Manifest;
@@ -40,6 +40,7 @@ pub(crate) struct EditRouter {
     peers: Arc<Peers>,
     volume_router: Arc<VolumeRouter>,
     mover: Arc<Mover>,
+    unknown_owner_fence: UnknownOwnerFence,
     maintainer: Arc<Maintainer>,
     batcher: EditBatcher,
     pub quota_coordinator: QuotaCoordinator,
@@ -60,6 +61,7 @@ impl EditRouter {
             peers: cluster.peers.clone(),
             volume_router: cluster.router.clone(),
             mover: cluster.mover.clone(),
+            unknown_owner_fence: cluster.create_unknown_owner_fence(),
             maintainer,
             batcher: EditBatcher::new(cluster.node.runtime.clone()),
             quota_coordinator: QuotaCoordinator::new(cluster),
@@ -149,6 +151,11 @@ impl ServerRequest for IsSnapshotOpen {
 
 #[async_trait]
 impl Router for EditRouter {
+    async fn repair_or_fence_owner(&self, volume: VolumeId) -> Result<(), CatalogError> {
+        let result = self.unknown_owner_fence.repair_or_fence_owner(volume).await;
+        result.map_err(ApiError::into_catalog_error)
+    }
+
     async fn edit_volume(
         &self,
         mut manifest: Versioned<Manifest>,

@@ -7,8 +7,8 @@ use serde::Deserialize;
 use snapdisk_cluster::{
     AcquireVolume, Cluster, ConfirmOwnership, DetachVolume, Drain, FenceLog, FindOpenConnections,
     GetStatus, ImportHistory, JoinPeerSet, ListCachedPieces, MoveVolume, PeerHeartbeat, Ping,
-    PrepareAcquisition, ProbeStore, ReadCachedPieces, ReadExtent, ReportClosedLog, RequestHandlers,
-    VoteOnEviction, VoteOnExit, WarmVolume,
+    PrepareAcquisition, ProbeStore, ReadCachedPieces, ReadExtent, RepairOwnedManifest,
+    ReportClosedLog, RequestHandlers, VoteOnEviction, VoteOnExit, WarmVolume,
 };
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_protocol::encode_message;
@@ -121,6 +121,7 @@ define_requests! {
         ProbeStore,
         ReadCachedPieces,
         ReadClock,
+        RepairOwnedManifest,
         ReportChanges => change_reporter,
         ReadExtent,
         ReportClosedLog,

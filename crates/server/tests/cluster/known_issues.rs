@@ -5,7 +5,6 @@ mod shared_stalls;
 mod wrong_reports;
 
 use snapdisk_api::{CreateSnapshotRequest, ErrorCode, RequestId};
-use snapdisk_format::keys::get_manifest_key;
 use snapdisk_server::Server;
 
 use crate::harness::*;
@@ -68,20 +67,5 @@ fn snapshot_succeeds_in_a_failover_with_a_flushed_write_back_connection() {
         cluster.nodes[0].process.pause();
         let is_refused = create_snapshot(cluster, 1).await == Err(ErrorCode::FailedPrecondition);
         assert!(!is_refused, "the snapshot was refused although no write was lost");
-    });
-}
-
-/// The manifest names the owner and the peer set to fence, and nothing else does.
-#[test]
-#[should_panic(expected = "the owner of a deleted volume acknowledged a write")]
-fn forced_deletion_of_an_unreadable_manifest_fences_the_owner() {
-    run_cluster(3, async |cluster| {
-        let client = cluster.connect_new_volumes(1, 1).await.remove(0);
-        client.write(0, create_block(1)).await.unwrap();
-        let key = get_manifest_key(cluster.read_manifest("v0").await.id);
-        cluster.store.delete(&[key]).await.unwrap();
-        cluster.delete_volume("v0", true).await.unwrap();
-        let result = client.write(0, create_block(2)).await;
-        assert!(result.is_err(), "the owner of a deleted volume acknowledged a write");
     });
 }

@@ -17,6 +17,7 @@ mod early_takeover;
 mod etags;
 mod failover;
 mod fleet;
+mod forced_deletion;
 mod format;
 mod gateway;
 mod harness;

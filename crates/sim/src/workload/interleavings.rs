@@ -220,7 +220,10 @@ impl Workload {
             Interleaving::LostLastEntry => round.lose_last_entry().await,
             Interleaving::LostReplayedEntry => round.lose_replayed_entry().await,
             Interleaving::LostPinAndCopy => round.collect_without_both_pins().await,
-            Interleaving::LostIdleManifest => round.lose_idle_manifest().await,
+            Interleaving::LostIdleManifest => {
+                round.lose_idle_manifest().await?;
+                round.delete_without_manifest().await
+            }
             Interleaving::DuplicateAfterLostName => round.repeat_deletion_after_lost_name().await,
             Interleaving::DuplicateDrain => round.repeat_drain_after_restart().await,
             Interleaving::WrongBodies => round.recover_with_wrong_bodies().await,

@@ -11,6 +11,7 @@ use snapdisk_records::{
     have_equal_snapshots,
 };
 
+use super::state::State;
 use super::{Volume, VolumeError};
 
 impl Volume {
@@ -24,6 +25,9 @@ impl Volume {
         commit: &ManifestCommit<'_>,
     ) -> Result<SwapOutcome<Manifest>, VolumeError> {
         let (current, next) = commit.get_manifests();
+        if next.owner.is_none() {
+            self.0.state.update(State::record_sent_release);
+        }
         let context = &self.0.context;
         let key = &get_manifest_key(self.0.id);
         let swap = || async {
@@ -85,6 +89,15 @@ impl Volume {
             let copy = async move { attempt_snapshot_copy(&store, &stored).await };
             self.0.snapshot_copies.lock().push(self.0.context.runtime.spawn(copy));
         }
+    }
+
+    /// Does nothing if the stored manifest is intact, or if a release is sent. That release waits for the end
+    /// of the damage with the manifest lock, and the volume serves no request after it.
+    pub async fn repair_damaged_manifest(&self) -> Result<(), VolumeError> {
+        if self.0.state.read(State::is_release_sent) {
+            return Ok(());
+        }
+        self.run_serialized(async |volume| volume.repair_manifest().await).await
     }
 
     /// Replaces a damaged manifest before a release, which cannot do so. Needs the manifest lock.

@@ -65,6 +65,25 @@ impl Round<'_> {
         Some(())
     }
 
+    /// A forced deletion fences the owner, although the manifest that names it is lost.
+    pub(super) async fn delete_without_manifest(&self) -> Option<()> {
+        let cluster = self.cluster;
+        let key = keys::get_manifest_key(cluster.store.find_manifest(&self.name)?.id);
+        cluster.damage.damage_object(&key, None).await;
+        let id = self.workload.allocate_request_id();
+        let deletion = cluster.call_api(|server| {
+            let (name, request) =
+                (self.name.clone(), DeleteVolumeRequest { with_snapshots: true, force: true });
+            async move { server.volumes.delete_volume(id, &name, request).await }
+        });
+        let result = deletion.await.result;
+        cluster.damage.repair_object(&key).await;
+        result.ok()?;
+        let write = self.client.write(0, create_block(NEW_VALUE)).await;
+        assert!(write.is_err(), "the deleted volume {} has acknowledged a write", self.name);
+        Some(())
+    }
+
     /// A duplicate of a deletion arrives after the loss of the name's record, and the name's reuse.
     pub(super) async fn repeat_deletion_after_lost_name(&self) -> Option<()> {
         let Self { cluster, workload, .. } = self;

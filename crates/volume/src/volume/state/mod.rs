@@ -46,6 +46,8 @@ pub(super) struct State {
     config: Arc<EngineConfig>,
     phase: Phase,
     pause_edit: PauseEdit,
+    /// Each outcome of that CAS ends the epoch.
+    is_release_sent: bool,
     /// The server is about to exit, so a pause does not end.
     is_stopping: bool,
     /// The last manifest that is known to be stored.
@@ -154,6 +156,7 @@ impl State {
         Self {
             phase: Phase::Serving,
             pause_edit: PauseEdit::Unsent,
+            is_release_sent: false,
             is_stopping: false,
             manifest_stored_at: now,
             manifest_confirmed_at: now,
@@ -272,6 +275,14 @@ impl State {
             self.pause_edit = PauseEdit::Sent;
         }
         self.pause_edit != PauseEdit::Revoked
+    }
+
+    pub fn record_sent_release(&mut self) {
+        self.is_release_sent = true;
+    }
+
+    pub fn is_release_sent(&self) -> bool {
+        self.is_release_sent
     }
 
     /// Returns the time from which a store with a limit for each key accepts the next manifest.
