@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::future::{BoxFuture, Shared, ready};
 use futures::stream::FuturesUnordered;
@@ -28,6 +29,10 @@ use crate::node::Node;
 use crate::peers::Peers;
 
 const MAX_CONCURRENT_READ_COUNT: usize = 64;
+/// A server may have a member's directory under another name and address. So each attempt also asks this many
+/// random servers, unless it succeeds within [`SAMPLE_DELAY`].
+const SAMPLED_RECIPIENT_COUNT: usize = 32;
+const SAMPLE_DELAY: Duration = Duration::from_millis(50);
 
 type SharedResult<T> = Shared<BoxFuture<'static, Result<T, FenceError>>>;
 
@@ -253,11 +258,14 @@ impl Fencer {
         let Some(target) = target.await? else { return Ok(()) };
         let request = FenceLog { log, members: target.members.clone() };
         let recipients = self.list_recipients(&target);
-        let answers = FuturesUnordered::new();
-        for recipient in recipients.values() {
-            answers.push(self.peers.query_peer(recipient, request.clone()));
-        }
-        if !answers.any(|answer| ready(answer == Some(true))).await {
+        let ask_sample = async {
+            self.node.runtime.sleep(SAMPLE_DELAY).await;
+            self.ask_recipients(&self.sample_other_members(&recipients), &request).await
+        };
+        let likely_recipients = Vec::from_iter(recipients.values().cloned());
+        let rounds =
+            [self.ask_recipients(&likely_recipients, &request).boxed(), ask_sample.boxed()];
+        if !FuturesUnordered::from_iter(rounds).any(ready).await {
             // `target` can come from a caller's log state that precedes a stored fence or declaration.
             return match self.read_target(log, None).await? {
                 Some(target) => Err(FenceError::AwaitingServers(target.list_names())),
@@ -266,6 +274,23 @@ impl Fencer {
         }
         self.node.runtime.mark_coverage("peer_set_fenced");
         Ok(())
+    }
+
+    /// Returns whether one of `recipients` reports the fence.
+    async fn ask_recipients(&self, recipients: &[Incarnation], request: &FenceLog) -> bool {
+        let answers = FuturesUnordered::new();
+        for recipient in recipients {
+            answers.push(self.peers.query_peer(recipient, request.clone()));
+        }
+        answers.any(|answer| ready(answer == Some(true))).await
+    }
+
+    fn sample_other_members(&self, recipients: &BTreeMap<LogId, Incarnation>) -> Vec<Incarnation> {
+        let mut members = self.membership.get_members().to_vec();
+        members.retain(|member| !recipients.contains_key(&member.log));
+        members.sort_by_cached_key(|_| self.node.runtime.random_u64());
+        members.truncate(SAMPLED_RECIPIENT_COUNT);
+        members
     }
 
     /// Returns the members of `target`, and the servers that may be able to prove the exit of one.

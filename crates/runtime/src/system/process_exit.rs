@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io::{self, Read, Seek};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
 use parking_lot::Mutex;
@@ -14,8 +14,8 @@ use rustix::process::{Pid, geteuid, test_kill_process};
 
 use super::disk::open_exclusive_file;
 
-/// Keeps the file within one page.
-const MAX_RECORDED_PROCESS_COUNT: usize = 512;
+/// Limits the file to 512 KiB.
+const MAX_RECORDED_PROCESS_COUNT: usize = 1 << 16;
 /// Limits the [host table](open_host_table) to 512 KiB. An overwritten slot only removes a proof.
 const HOST_TABLE_SLOT_COUNT: u64 = 1 << 16;
 /// The high bits of the identifier of each process that has a slot. Earlier releases have random bits and no slot.
@@ -32,32 +32,44 @@ static PID_SCOPE: LazyLock<Option<String>> = LazyLock::new(|| {
 static DESCRIPTION: LazyLock<String> = LazyLock::new(|| {
     // Without the slot, only the lock of a directory can prove the exit of this process.
     add_to_host_table(*PROCESS_ID).ok();
+    for (path, file) in LOCKED_FILES.lock().iter() {
+        if let Err(error) = append_process_id(file, *PROCESS_ID) {
+            tracing::warn!(?path, %error, "cannot record this process in its directory");
+        }
+    }
     let pid_scope = PID_SCOPE.as_deref().unwrap_or_default();
     format!("{} {} {pid_scope}", *PROCESS_ID, std::process::id())
 });
+/// They stay open, since the next holder of a lock concludes that this process has exited.
+static LOCKED_FILES: Mutex<Vec<(PathBuf, File)>> = Mutex::new(Vec::new());
 /// The earlier holders of the locks that this process holds.
 static EXITED_PROCESS_IDS: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
 
-/// Locks the file at `path` until this process exits, and adds this process to those that it lists.
+/// Locks the file at `path` until this process exits. The file lists this process from its first
+/// [description](describe_process) on, so no number of failed starts displaces a member of a peer set.
 /// Fails with [`io::ErrorKind::WouldBlock`] if another process holds the lock.
 pub fn record_process_start(path: &Path) -> io::Result<()> {
     let file = open_exclusive_file(path)?;
-    let earlier_ids = append_process_id(&file, *PROCESS_ID)?;
-    // The next holder of the lock concludes that this process has exited.
-    std::mem::forget(file);
-    EXITED_PROCESS_IDS.lock().extend(earlier_ids);
+    EXITED_PROCESS_IDS.lock().extend(read_process_ids(&file)?.into_iter().map(u64::from_le_bytes));
+    LOCKED_FILES.lock().push((path.to_owned(), file));
     Ok(())
 }
 
-/// Returns the identifiers that `file` had before.
-fn append_process_id(mut file: &File, process_id: u64) -> io::Result<Vec<u64>> {
+fn read_process_ids(mut file: &File) -> io::Result<Vec<[u8; size_of::<u64>()]>> {
     let mut bytes = Vec::new();
+    file.rewind()?;
     file.read_to_end(&mut bytes)?;
-    let ids = bytes.as_chunks().0;
-    let retained_ids = &ids[ids.len().saturating_sub(MAX_RECORDED_PROCESS_COUNT - 1)..];
-    file.write_all_at(&[retained_ids.as_flattened(), &process_id.to_le_bytes()].concat(), 0)?;
-    file.sync_all()?;
-    Ok(ids.iter().copied().map(u64::from_le_bytes).collect())
+    Ok(bytes.as_chunks().0.to_vec())
+}
+
+fn append_process_id(file: &File, process_id: u64) -> io::Result<()> {
+    let mut ids = read_process_ids(file)?;
+    ids.push(process_id.to_le_bytes());
+    file.write_all_at(
+        ids[ids.len().saturating_sub(MAX_RECORDED_PROCESS_COUNT)..].as_flattened(),
+        0,
+    )?;
+    file.sync_all()
 }
 
 /// Opens the table of the processes that have run on this kernel, and returns the offset of the slot of
@@ -147,5 +159,16 @@ mod tests {
         record_process_start(&path).unwrap();
         assert!(has_process_exited("7 1 other-boot", false));
         assert!(!has_process_exited("8 1 other-boot", false));
+    }
+
+    #[test]
+    fn failed_starts_displace_no_earlier_holder() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("process-ids");
+        // Otherwise another test could describe this process in between.
+        describe_process();
+        fs::write(&path, 9_u64.to_le_bytes()).unwrap();
+        record_process_start(&path).unwrap();
+        assert_eq!(fs::read(&path).unwrap(), 9_u64.to_le_bytes());
     }
 }

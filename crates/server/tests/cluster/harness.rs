@@ -55,6 +55,8 @@ pub struct Cluster {
     confirmation: ConfirmationMode,
     /// Applies to the servers that start from now on.
     pub wall_clock_error_seconds: i64,
+    /// Ends the names and addresses of the servers that start from now on. They keep their directories.
+    pub name_suffix: &'static str,
     /// Of the servers that have a failure domain, by index. They survive restarts.
     replica_files: Mutex<BTreeMap<usize, Arc<SimulatedDurableFile>>>,
 }
@@ -172,6 +174,7 @@ fn run_seed_with_timeout(
             configure,
             confirmation,
             wall_clock_error_seconds: 0,
+            name_suffix: "",
             replica_files: Mutex::default(),
         };
         cluster.nodes = join_all((0..server_count).map(|index| cluster.start_node(index))).await;
@@ -254,8 +257,8 @@ impl Cluster {
 
     /// Returns the message of a server that refuses to start.
     pub async fn try_start_node(&self, index: usize) -> Result<Node, String> {
-        let name = format!("server-{index}");
-        let process = self.simulation.start_process(&name, 0);
+        let name = format!("server-{index}{}", self.name_suffix);
+        let process = self.simulation.start_process(&format!("server-{index}"), 0);
         process.set_wall_clock_error(self.wall_clock_error_seconds);
         let fault_config = FaultConfig::with_latency(STORE_LATENCY);
         let faults =

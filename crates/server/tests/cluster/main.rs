@@ -15,6 +15,7 @@ mod damaged_restore;
 mod dead_attachments;
 mod early_takeover;
 mod etags;
+mod exit_proofs;
 mod failover;
 mod fleet;
 mod forced_deletion;

@@ -1,0 +1,46 @@
+//! Volumes whose whole peer set has stopped.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+
+use crate::harness::*;
+
+/// Gives server `index` the volume `v{index}` with the value 1, for each server, and then kills all.
+async fn write_and_kill_all(cluster: &Cluster) {
+    let write = async |index| {
+        let manifest = cluster.create_volume(&format!("v{index}")).await;
+        let client = cluster.connect(index, &get_write_back_name(&manifest)).await;
+        client.write(0, create_block(1)).await.unwrap();
+        client.flush().await.unwrap();
+        client
+    };
+    let _clients = join_all((0..cluster.nodes.len()).map(write)).await;
+    cluster.sleep(3.0).await;
+    (0..cluster.nodes.len()).for_each(|index| cluster.kill_node(index));
+}
+
+async fn expect_value(cluster: &Cluster, volume_index: usize) {
+    let name = format!("v{volume_index}");
+    let connection = cluster.runtime.timeout(Duration::from_secs(30), cluster.connect(0, &name));
+    let client = connection.await.expect("the volume waits for an operator");
+    assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(1));
+}
+
+#[test]
+fn servers_with_new_names_and_their_directories_need_no_operator() {
+    const SERVER_COUNT: usize = 20;
+    run_seed(
+        0,
+        SERVER_COUNT,
+        0,
+        |_| {},
+        async |cluster| {
+            write_and_kill_all(cluster).await;
+            cluster.name_suffix = "-new";
+            cluster.nodes =
+                join_all((0..SERVER_COUNT).map(|index| cluster.start_node(index))).await;
+            join_all((0..SERVER_COUNT).map(|index| expect_value(cluster, index))).await;
+        },
+    );
+}
