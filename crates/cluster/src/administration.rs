@@ -118,7 +118,7 @@ impl Administration {
             .collect();
         let (mut waiting_logs, unfenced_logs) = futures::try_join!(
             list_waiting_logs(&self.node.store, unreachable_members.clone()),
-            self.fencer.list_awaited_logs(unreachable_members)
+            self.fencer.list_awaited_logs(unreachable_members, None)
         )?;
         waiting_logs.extend(unfenced_logs.into_iter().map(|(_, log)| log));
         // A restarted server is listed twice until its previous log has been reclaimed.

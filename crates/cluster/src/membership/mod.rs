@@ -77,6 +77,11 @@ pub(crate) fn parse_member_key(key: &str) -> Option<Incarnation> {
     Some(Incarnation { log: log.parse().ok()?, name: name.to_owned(), address })
 }
 
+/// Reports whether an operator's `NAME` or `NAME@ADDRESS` names `server`.
+pub(crate) fn is_named(server: &Incarnation, text: &str) -> bool {
+    text == server.name || text.split_once('@') == Some((&server.name, &server.address))
+}
+
 /// Returns the other members in ring order after `log`. A member monitors the first ones, and is
 /// monitored by the last ones.
 pub fn iterate_ring(

@@ -24,7 +24,7 @@ use snapdisk_volume::Engine;
 
 use super::streams::{FenceLog, get_host};
 use crate::membership::identity::Identity;
-use crate::membership::{Membership, add_member};
+use crate::membership::{Membership, add_member, is_named};
 use crate::node::Node;
 use crate::peers::Peers;
 
@@ -45,6 +45,10 @@ struct Target {
 }
 
 impl Target {
+    fn has_member(&self, server: &str) -> bool {
+        self.members.iter().any(|member| is_named(&member.server, server))
+    }
+
     fn list_names(&self) -> Vec<String> {
         self.members.iter().map(|member| member.server.name.clone()).collect()
     }
@@ -120,10 +124,12 @@ impl Fencer {
         result
     }
 
-    /// Returns the logs of `members` whose fences a volume waits for.
+    /// Returns the logs of `members` whose fences a volume waits for. With `server`, only those
+    /// whose sets have that member.
     pub async fn list_awaited_logs(
         &self,
         members: Vec<Incarnation>,
+        server: Option<&str>,
     ) -> Result<Vec<(LogId, WaitingLog)>, ObjectError> {
         let describe_log = |Incarnation { log, name, .. }| async move {
             let state = match read_log_state(&self.node.store, log).await {
@@ -132,8 +138,10 @@ impl Fencer {
                 _ => return Ok(None),
             };
             let volume_count = state.volumes.len() as u64;
-            let names = self.find_target(log, &state).await?.map(|target| target.list_names());
-            Ok(names.map(|awaited_servers| {
+            let target = self.find_target(log, &state).await?;
+            let target = target.filter(|target| server.is_none_or(|it| target.has_member(it)));
+            Ok(target.map(|target| {
+                let awaited_servers = target.list_names();
                 (
                     log,
                     WaitingLog {
@@ -156,8 +164,10 @@ impl Fencer {
         server: &str,
     ) -> Result<(), ObjectError> {
         let Node { runtime, store, .. } = &*self.node;
-        match self.fence_log(log, FencePurpose::MarkReplacement).await {
-            Err(FenceError::AwaitingServers(names)) if names.iter().any(|name| name == server) => {
+        let Attempt { target, result, .. } = self.start_attempt(log, None);
+        let has_member = matches!(target.await, Ok(Some(target)) if target.has_member(server));
+        match result.await {
+            Err(FenceError::AwaitingServers(_)) if has_member => {
                 tracing::warn!(%log, server, "an operator has declared a member of a peer set lost");
                 raise_fence_status(runtime, store, log, FenceStatus::Complete).await
             }

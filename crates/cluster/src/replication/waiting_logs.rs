@@ -15,6 +15,7 @@ use snapdisk_log::takeover::{CopyCondition, ReplicaSealer, declare_server_lost};
 use snapdisk_records::{ObjectError, Versioned, bind_request_targets};
 use snapdisk_store::Store;
 
+use crate::membership::is_named;
 use crate::membership::replicated_logs::read_replicated_state;
 use crate::node::Node;
 use crate::peer_sets::Fencer;
@@ -75,7 +76,7 @@ pub(crate) async fn declare_lost_server(
     };
     let result = check_replicas.await;
     let mut owned_logs = Vec::new();
-    for (owner, state) in states.iter().filter(|(owner, _)| owner.name == server) {
+    for (owner, state) in states.iter().filter(|(owner, _)| is_named(owner, server)) {
         let log = owner.log.get_replicated_log();
         let is_declared = (state.replication.as_ref())
             .is_some_and(|it| it.set.members.is_empty() && !it.lost_servers.is_empty());
@@ -83,8 +84,7 @@ pub(crate) async fn declare_lost_server(
             owned_logs.push((log, state));
         }
     }
-    let mut unfenced_logs = fencer.list_awaited_logs(members.clone()).await?;
-    unfenced_logs.retain(|(_, log)| log.awaited_servers.iter().any(|name| name == server));
+    let unfenced_logs = fencer.list_awaited_logs(members.clone(), Some(server)).await?;
     let logs = replicas.iter().map(|it| it.log).chain(owned_logs.iter().map(|&(log, _)| log));
     let logs = logs.chain(unfenced_logs.iter().map(|&(log, _)| log));
     let logs = logs.filter(|_| result.is_ok()).collect();
@@ -134,11 +134,15 @@ fn list_awaited_replicas<'a>(
     let Some(replication) = &state.replication else { return Vec::new() };
     let replicas = replication.set.members.iter().filter_map(|member| {
         let label = replication.set.get_label(member);
-        let is_named = member.server.name == server || member.get_qualified_name() == server;
         let is_awaited =
             replication.awaited_servers.contains(&label) || replication.is_lost(member);
         let log = owner.log.get_replicated_log();
-        (is_named && is_awaited).then_some(AwaitedReplica { log, state, member, label })
+        (is_named(&member.server, server) && is_awaited).then_some(AwaitedReplica {
+            log,
+            state,
+            member,
+            label,
+        })
     });
     replicas.collect()
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use snapdisk_server::Server;
 
 use crate::harness::*;
 
@@ -43,4 +44,20 @@ fn servers_with_new_names_and_their_directories_need_no_operator() {
             join_all((0..SERVER_COUNT).map(|index| expect_value(cluster, index))).await;
         },
     );
+}
+
+#[test]
+fn awaited_peer_can_be_declared_lost_with_its_address() {
+    run_cluster(2, async |cluster| {
+        write_and_kill_all(cluster).await;
+        cluster.nodes = vec![cluster.start_node(2).await];
+        cluster.sleep(10.0).await;
+        let declare = |text: &'static str| {
+            cluster.nodes[0]
+                .call(async move |server: Server| server.declare_server_lost(text).await)
+        };
+        declare("server-0@other-address").await.unwrap_err();
+        assert_eq!(declare("server-0@server-0").await.unwrap().log_count, 2);
+        expect_value(cluster, 0).await;
+    });
 }
