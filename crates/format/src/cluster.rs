@@ -27,6 +27,9 @@ pub struct ClusterRecord {
     /// The NBD addresses of the servers that were members without supporting the next format
     /// version. A fenced server leaves the member list, but it can rejoin while its process runs.
     pub outdated_servers: BTreeSet<String>,
+    /// The version that is about to be activated. Servers write its frames, and use none of its features.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub announced_format_version: Option<u16>,
     /// Set by an activation, until all ownerless manifests have the frame of `format_version`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_outdated_manifests: bool,
@@ -41,6 +44,7 @@ impl ClusterRecord {
     pub fn activate_format_version(&mut self, version: u16) {
         if self.format_version < version {
             self.format_version = version;
+            self.announced_format_version = None;
             self.has_outdated_manifests = true;
             self.outdated_servers.clear();
         }

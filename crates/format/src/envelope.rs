@@ -5,7 +5,7 @@
 //! | 4 | magic number of the record type |
 //! | 2 | format version |
 //! | 1 | codec: 0 none, 1 LZ4; other values are reserved for encryption |
-//! | 1 | zero |
+//! | 1 | 1 if that version was only announced, otherwise 0 |
 //! | 4 | body length |
 //! | 4 | CRC32C of the object's key, the preceding fields and the body |
 //!
@@ -22,11 +22,33 @@ pub const HEADER_LENGTH: usize = 16;
 const VERSION_OFFSET: usize = 4;
 /// The first bytes of a [`Record`], which [`peek_record_length`] needs.
 pub const RECORD_PREFIX_LENGTH: u64 = HEADER_LENGTH as u64 + 4;
+const ANNOUNCEMENT_OFFSET: usize = 7;
 const CHECKSUM_OFFSET: usize = 12;
 const CODEC_NONE: u8 = 0;
 const CODEC_LZ4: u8 = 1;
 /// LZ4 expands its input by at most this factor.
 const MAX_LZ4_RATIO: usize = 255;
+
+/// The format version in a frame. A release older than `number` refuses that frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FrameVersion {
+    pub number: u16,
+    /// The cluster was about to activate `number`, so the frame does not prove that its features are active.
+    pub is_announced: bool,
+}
+
+impl FrameVersion {
+    /// `frame` must have been decoded successfully.
+    pub fn from_frame(frame: &[u8]) -> Self {
+        Self { number: get_frame_version(frame), is_announced: frame[ANNOUNCEMENT_OFFSET] != 0 }
+    }
+}
+
+impl From<u16> for FrameVersion {
+    fn from(number: u16) -> Self {
+        Self { number, is_announced: false }
+    }
+}
 
 /// A metadata object: LZ4-compressed MessagePack with field names, so that fields can be added.
 pub trait Record: Serialize + DeserializeOwned {
@@ -51,11 +73,11 @@ pub trait Record: Serialize + DeserializeOwned {
     }
 
     /// A release older than `version` refuses the record, so it cannot drop its newer fields.
-    fn encode_with_version(&self, key: &str, version: u16) -> Bytes {
+    fn encode_with_version(&self, key: &str, version: impl Into<FrameVersion>) -> Bytes {
         let body = rmp_serde::to_vec_named(self).expect("records have no fallible field");
         encode_with_codec(
             Self::MAGIC,
-            version,
+            version.into(),
             CODEC_LZ4,
             key,
             &lz4_flex::block::compress_prepend_size(&body),
@@ -99,7 +121,7 @@ pub fn peek_record_length(prefix: &[u8]) -> Option<u32> {
 
 /// Frames an uncompressed body.
 pub fn encode_frame(magic: [u8; 4], key: &str, body: &[u8]) -> Vec<u8> {
-    encode_with_codec(magic, BASE_FORMAT_VERSION, CODEC_NONE, key, body)
+    encode_with_codec(magic, BASE_FORMAT_VERSION.into(), CODEC_NONE, key, body)
 }
 
 /// Returns the body of the uncompressed frame at the start of `bytes`.
@@ -116,11 +138,17 @@ pub fn get_frame_version(frame: &[u8]) -> u16 {
     (&frame[VERSION_OFFSET..]).get_u16_le()
 }
 
-fn encode_with_codec(magic: [u8; 4], version: u16, codec: u8, key: &str, body: &[u8]) -> Vec<u8> {
+fn encode_with_codec(
+    magic: [u8; 4],
+    version: FrameVersion,
+    codec: u8,
+    key: &str,
+    body: &[u8],
+) -> Vec<u8> {
     let mut frame = Vec::with_capacity(HEADER_LENGTH + body.len());
     frame.put_slice(&magic);
-    frame.put_u16_le(version);
-    frame.put_slice(&[codec, 0]);
+    frame.put_u16_le(version.number);
+    frame.put_slice(&[codec, version.is_announced.into()]);
     frame.put_u32_le(u32::try_from(body.len()).expect("a record is smaller than 4 GiB"));
     frame.put_u32_le(compute_checksum(key, &frame, body));
     frame.put_slice(body);

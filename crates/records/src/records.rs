@@ -3,7 +3,7 @@
 use std::ops::Deref;
 
 use futures::future::join;
-use snapdisk_format::envelope::{Record, get_frame_version};
+use snapdisk_format::envelope::{FrameVersion, Record};
 use snapdisk_format::log::{BatchLayout, Spill};
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{DecodeError, ObjectId, VolumeId, keys};
@@ -144,7 +144,7 @@ pub(crate) async fn swap_unverified_record<T: Record>(
     expected: Option<&ETag>,
     value: T,
 ) -> Result<SwapOutcome<T>, ObjectError> {
-    let bytes = value.encode_with_version(key, store.get_format_version());
+    let bytes = value.encode_with_version(key, store.get_frame_version());
     let validate = |bytes: &[u8]| T::decode(key, bytes).map(drop);
     match store.compare_and_swap_validated(key, expected, bytes, validate).await? {
         PutOutcome::Applied(etag) => Ok(SwapOutcome::Applied(Versioned { value, etag })),
@@ -214,8 +214,8 @@ fn convert_object<T: Record>(
     value: Result<T, DecodeError>,
 ) -> Result<Versioned<T>, ObjectError> {
     let mut value = value.map_err(|cause| ObjectError::from_decode_error(key.to_owned(), cause))?;
-    // The frame proves that its version is active, so no record is replaced with an older version.
-    store.raise_format_version(get_frame_version(&object.bytes));
+    // So no record is replaced with an older version.
+    store.raise_frame_version(FrameVersion::from_frame(&object.bytes));
     value.adopt_generation(store.get_generation());
     Ok(Versioned { value, etag: object.etag })
 }

@@ -61,7 +61,7 @@ impl VersionUpdate {
         let Some((key, commit)) = &self.target else { return Ok(()) };
         let mut bound = self.bound.clone();
         while bound.commit.map_or(0, |stored| stored.version) < commit.version {
-            let bytes = commit.encode_with_version(key, store.get_format_version());
+            let bytes = commit.encode_with_version(key, store.get_frame_version());
             let validate = |bytes: &[u8]| VersionRecord::decode(key, bytes).map(drop);
             let swap = store.compare_and_swap_validated(key, bound.etag.as_ref(), bytes, validate);
             let PutOutcome::Superseded(object) = Box::pin(swap).await? else { break };

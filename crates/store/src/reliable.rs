@@ -24,6 +24,7 @@ use futures::future::{Either, ready, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
+use snapdisk_format::envelope::FrameVersion;
 use snapdisk_format::{FORMAT_VERSION, Feature, Generation};
 use snapdisk_runtime::{Backoff, Instant, Runtime};
 
@@ -118,6 +119,8 @@ struct Shared {
     entry_latency: Mutex<EntryLatency>,
     log_latency: Mutex<log_latency::LogLatency>,
     format_version: AtomicU16,
+    /// The version that the cluster is about to activate, or a lower one.
+    announced_version: AtomicU16,
     generation: Mutex<Generation>,
     damage_evidence: EvidenceCache,
 }
@@ -176,6 +179,7 @@ impl Store {
             health: Health::new(shard_count),
             date_observer,
             format_version,
+            announced_version: AtomicU16::default(),
             generation: Mutex::default(),
             damage_evidence: EvidenceCache::default(),
         };
@@ -232,6 +236,21 @@ impl Store {
     /// Records that the cluster has activated format `version`.
     pub fn raise_format_version(&self, version: u16) {
         self.0.format_version.fetch_max(version.min(FORMAT_VERSION), Ordering::AcqRel);
+    }
+
+    /// Returns the version with which this process writes records.
+    pub fn get_frame_version(&self) -> FrameVersion {
+        let announced = self.0.announced_version.load(Ordering::Acquire);
+        let active = self.get_format_version();
+        FrameVersion { number: active.max(announced), is_announced: announced > active }
+    }
+
+    /// Records that the cluster has announced or activated `version`.
+    pub fn raise_frame_version(&self, version: FrameVersion) {
+        if !version.is_announced {
+            return self.raise_format_version(version.number);
+        }
+        self.0.announced_version.fetch_max(version.number.min(FORMAT_VERSION), Ordering::AcqRel);
     }
 
     /// Replaces the initial format version, which is the newest. Call it before the first write.

@@ -109,6 +109,7 @@ async fn create_initial_record(
         commit_id: 0,
         format_version,
         outdated_servers: Default::default(),
+        announced_format_version: None,
         has_outdated_manifests: false,
         settings,
         settings_source,
@@ -156,6 +157,8 @@ impl ClusterRecordCache {
                 swap_cluster_record(runtime, store, damage.get_etag(), record).await?
             }
         };
+        // A frame with an announced version does not show the active one.
+        store.raise_format_version(record.format_version);
         let received_at = runtime.now();
         let latest = Mutex::new(CachedRecord {
             record: Arc::new(record.value),

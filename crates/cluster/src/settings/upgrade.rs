@@ -3,17 +3,21 @@
 //! An older server reads `store/layout` only when its process starts, and rejoins after a fence
 //! before it reads the cluster record. So it has left only when its log is closed and its process
 //! has ended.
+//!
+//! One that has been unreachable for long may still return. So the version is first *announced*: the servers
+//! write its frames, which an older one refuses, and rewrite the idle manifests. Its features follow that.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::{StreamExt, stream};
 use snapdisk_catalog::list_complete_index;
-use snapdisk_format::FORMAT_VERSION;
-use snapdisk_format::cluster::CLUSTER_RECORD_KEY;
+use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord};
+use snapdisk_format::envelope::FrameVersion;
 use snapdisk_format::log::LogPhase;
 use snapdisk_format::manifest::VolumeState;
+use snapdisk_format::{FORMAT_VERSION, VolumeId};
 use snapdisk_log::takeover::read_log_state;
 use snapdisk_records::{ObjectError, read_manifest, swap_manifest};
 use snapdisk_runtime::{Backoff, Instant, Watch};
@@ -26,6 +30,8 @@ use crate::settings::SettingsManager;
 use crate::settings::record::ClusterRecordCache;
 
 const MAX_CONCURRENT_REWRITE_COUNT: usize = 32;
+/// A manifest that the store withholds delays the activation for this long, and is rewritten later.
+const REWRITE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_REWRITE_BACKOFF: Duration = Duration::from_secs(3600);
 
 #[derive(Debug, thiserror::Error)]
@@ -77,7 +83,8 @@ impl FormatUpgrader {
     pub(crate) async fn follow_cluster_record(self: Arc<Self>) {
         let mut last_running_at = self.node.runtime.now();
         loop {
-            let result = if self.cluster_record.get_latest().format_version < FORMAT_VERSION {
+            let record = self.cluster_record.get_latest();
+            let result = if record.format_version < FORMAT_VERSION && !is_announced(&record) {
                 self.try_upgrade(&mut last_running_at).await
             } else {
                 self.cluster_record.refresh().await.map(drop).map_err(Into::into)
@@ -114,12 +121,35 @@ impl FormatUpgrader {
         // No older server can start from here on. One that has just read the layout joins now.
         self.node.runtime.sleep(self.node.config.member_refresh_interval).await;
         if self.have_outdated_servers_left(last_running_at).await? {
-            self.cluster_record
-                .update(|record| record.activate_format_version(FORMAT_VERSION))
-                .await?;
-            tracing::info!(format_version = FORMAT_VERSION, "activated the format version");
+            let version = FrameVersion { number: FORMAT_VERSION, is_announced: true };
+            self.node.store.raise_frame_version(version);
+            let announce = |record: &mut ClusterRecord| {
+                record.announced_format_version =
+                    (record.format_version < FORMAT_VERSION).then_some(FORMAT_VERSION);
+            };
+            self.cluster_record.update(announce).await?;
         }
         Ok(())
+    }
+
+    /// Activates the announced version, even if a manifest cannot be rewritten.
+    async fn activate_version(&self) -> Result<(), ObjectError> {
+        // Each server has then read the announcement, so none releases a volume with an older frame.
+        self.node.runtime.sleep(self.node.config.member_refresh_interval).await;
+        let result = rewrite_idle_manifests(&self.node).await;
+        self.cluster_record.update(|record| record.activate_format_version(FORMAT_VERSION)).await?;
+        tracing::info!(format_version = FORMAT_VERSION, "activated the format version");
+        self.settings.apply_settings();
+        result.map(drop)
+    }
+
+    /// Covers the manifests that the first rewrite has missed, or that a paused server has written since.
+    async fn repeat_rewrite(&self) -> Result<bool, ObjectError> {
+        let is_complete = rewrite_idle_manifests(&self.node).await?;
+        if is_complete {
+            self.cluster_record.update(|record| record.has_outdated_manifests = false).await?;
+        }
+        Ok(is_complete)
     }
 
     /// The first member that answers finishes an activation, whichever server began it.
@@ -128,17 +158,18 @@ impl FormatUpgrader {
         let mut backoff = Backoff::new(config.request_timeout, MAX_REWRITE_BACKOFF);
         loop {
             runtime.sleep(config.monitor_interval).await;
-            if !self.cluster_record.get_latest().has_outdated_manifests
+            let record = self.cluster_record.get_latest();
+            if !(is_announced(&record) || record.has_outdated_manifests)
                 || !Box::pin(self.is_first_reachable_member()).await
             {
                 continue;
             }
-            let rewrite = async {
-                rewrite_idle_manifests(&self.node).await?;
-                self.cluster_record.update(|record| record.has_outdated_manifests = false).await
-            };
-            if let Err(error) = Box::pin(rewrite).await {
-                tracing::warn!(%error, "cannot rewrite the idle manifests");
+            if is_announced(&record) {
+                if let Err(error) = Box::pin(self.activate_version()).await {
+                    tracing::warn!(%error, "cannot complete the activation");
+                }
+            } else if let result @ (Ok(false) | Err(_)) = Box::pin(self.repeat_rewrite()).await {
+                tracing::warn!(?result, "cannot rewrite the idle manifests");
                 runtime.sleep(backoff.take_delay()).await;
             }
         }
@@ -226,24 +257,38 @@ impl FormatUpgrader {
     }
 }
 
-/// An older server that returns could acquire any volume whose manifest has an older frame.
-async fn rewrite_idle_manifests(node: &Node) -> Result<(), ObjectError> {
-    let Node { runtime, store, .. } = node;
-    let rewrite = |id| async move {
-        let manifest = match read_manifest(store, id).await {
-            // No server can acquire it.
-            Err(error) if error.is_damage() => return Ok(()),
-            result => result?,
-        };
-        if manifest.owner.is_none() && manifest.state == VolumeState::Ready {
-            swap_manifest(runtime, store, &manifest, manifest.value.clone()).await?;
+fn is_announced(record: &ClusterRecord) -> bool {
+    record.announced_format_version == Some(FORMAT_VERSION)
+}
+
+/// An older server that returns could acquire or collect any volume whose manifest has an older frame.
+/// Returns whether no manifest has failed.
+async fn rewrite_idle_manifests(node: &Node) -> Result<bool, ObjectError> {
+    let volumes = list_complete_index(&node.store).await?.into_iter().map(|entry| entry.volume);
+    let rewrite = |volume| async move {
+        let result =
+            node.runtime.timeout(REWRITE_TIMEOUT, rewrite_idle_manifest(node, volume)).await;
+        let is_rewritten = matches!(result, Ok(Ok(())));
+        if !is_rewritten {
+            tracing::warn!(%volume, ?result, "cannot rewrite an idle manifest");
         }
-        Ok(())
+        is_rewritten
     };
-    let mut result = Ok(());
-    for entries in list_complete_index(store).await?.chunks(MAX_CONCURRENT_REWRITE_COUNT) {
-        let results = join_all(entries.iter().map(|entry| rewrite(entry.volume))).await;
-        result = result.and(results.into_iter().collect());
+    let results = stream::iter(Vec::from_iter(volumes)).map(rewrite);
+    let results: Vec<_> = results.buffer_unordered(MAX_CONCURRENT_REWRITE_COUNT).collect().await;
+    Ok(!results.contains(&false))
+}
+
+async fn rewrite_idle_manifest(node: &Node, volume: VolumeId) -> Result<(), ObjectError> {
+    let manifest = match read_manifest(&node.store, volume).await {
+        // No server can acquire it.
+        Err(error) if error.is_damage() => return Ok(()),
+        result => result?,
+    };
+    // The snapshots of a deleted volume can still have holds. A draft's creator expects its ETag.
+    let has_roots = !matches!(manifest.state, VolumeState::Creating | VolumeState::Tombstone);
+    if manifest.owner.is_none() && has_roots {
+        swap_manifest(&node.runtime, &node.store, &manifest, manifest.value.clone()).await?;
     }
-    result
+    Ok(())
 }

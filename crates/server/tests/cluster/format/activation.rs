@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_api::{
-    ClusterStatus, CreateSnapshotRequest, CreateVolumeRequest, ErrorCode, RequestContext, RequestId,
+    ClusterStatus, CreateSnapshotRequest, CreateVolumeRequest, ErrorCode, ForkVolumeRequest,
+    RequestContext, RequestId,
 };
 use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_blockmap::object_cache::{ObjectCache, ObjectCacheConfig};
@@ -328,37 +329,69 @@ fn old_server_that_returns_after_the_activation_is_reported_and_gets_no_gateway(
     );
 }
 
-#[test]
-fn activation_makes_idle_manifests_unreadable_for_old_servers() {
-    expect_rewritten_manifest(1.0);
+async fn read_cluster_record(cluster: &Cluster) -> ClusterRecord {
+    let bytes = cluster.objects.get(CLUSTER_RECORD_KEY, None).await.unwrap().bytes;
+    ClusterRecord::decode(CLUSTER_RECORD_KEY, &bytes).unwrap()
+}
+
+async fn stop_old_server(cluster: &Cluster, old_server: OldServer) {
+    old_server.engine.shut_down().await.unwrap();
+    drop(old_server);
+    cluster.network.close_sockets(OLD_ADDRESS);
 }
 
 #[test]
-#[should_panic(expected = "an old server can acquire the idle volume")]
 fn idle_manifests_are_unreadable_for_old_servers_from_the_activation_on() {
-    expect_rewritten_manifest(0.0);
+    for version in MIN_ACTIVE_FORMAT_VERSION..FORMAT_VERSION {
+        run_configured_cluster(0, configure_server, async |cluster| {
+            upload_layout(cluster, version).await;
+            let old_server = add_old_member(cluster, &cluster.runtime, version, version).await;
+            add_node(cluster, 0).await;
+            let mut manifest_keys = Vec::new();
+            for name in ["idle", "deleted"] {
+                create_volume(cluster, name).await;
+                manifest_keys.push(keys::get_manifest_key(cluster.read_manifest(name).await.id));
+            }
+            let client = cluster.connect(0, "deleted").await;
+            client.write(0, create_block(1)).await.unwrap();
+            client.disconnect().await;
+            // The fork keeps a snapshot of the deleted volume, as a hold would.
+            let request = ForkVolumeRequest { name: "fork".into(), ..Default::default() };
+            let fork = async |server: Server| {
+                server.volumes.fork_volume(RequestId(1), "deleted", request).await
+            };
+            cluster.nodes[0].call(fork).await.unwrap();
+            cluster.delete_volume("deleted", true).await.unwrap();
+            cluster.sleep(30.0).await;
+            stop_old_server(cluster, old_server).await;
+            let is_active = async || read_cluster_record(cluster).await.format_version > version;
+            cluster.wait_until(is_active).await;
+            let newer_keys = list_keys_newer_than(cluster, version).await;
+            for key in manifest_keys {
+                assert!(newer_keys.contains(&key), "an old server can change {key}");
+            }
+        });
+    }
 }
 
-fn expect_rewritten_manifest(delay_seconds: f64) {
+/// A server that starts between the announcement and the activation reads only frames of the new version.
+#[test]
+fn announced_version_activates_no_feature_and_survives_a_restart() {
     run_configured_cluster(0, configure_server, async |cluster| {
         let old_server = start_old_server(cluster).await;
         add_node(cluster, 0).await;
         create_volume(cluster, "idle").await;
-        old_server.engine.shut_down().await.unwrap();
-        drop(old_server);
-        cluster.network.close_sockets(OLD_ADDRESS);
-        let is_active = async || {
-            let bytes = cluster.objects.get(CLUSTER_RECORD_KEY, None).await.unwrap().bytes;
-            ClusterRecord::decode(CLUSTER_RECORD_KEY, &bytes).unwrap().format_version
-                == FORMAT_VERSION
-        };
-        cluster.wait_until(is_active).await;
-        cluster.sleep(delay_seconds).await;
-        let key = keys::get_manifest_key(cluster.read_manifest("idle").await.id);
-        assert!(
-            list_newer_keys(cluster).await.contains(&key),
-            "an old server can acquire the idle volume"
-        );
+        stop_old_server(cluster, old_server).await;
+        let is_announced =
+            async || read_cluster_record(cluster).await.announced_format_version.is_some();
+        cluster.wait_until(is_announced).await;
+        cluster.kill_node(0);
+        assert!(list_newer_keys(cluster).await.contains(&CLUSTER_RECORD_KEY.to_owned()));
+        cluster.nodes[0] = cluster.start_node(0).await;
+        assert_eq!(get_status(cluster).await.format_version, MIN_ACTIVE_FORMAT_VERSION);
+        cluster
+            .wait_until(async || get_status(cluster).await.format_version == FORMAT_VERSION)
+            .await;
     });
 }
 
