@@ -33,3 +33,25 @@ These are among those that only directed tests cover. No seed has their trigger.
 
 No mutation was written for the leases of snapshots, the wait for the store's date, the declaration for a sole restarted replica, the saved reads of a bare name,
 or the verified listings of copies and of the index.
+
+## The mutations of format version 4
+
+All 267 mutations of that time compiled, and 38 survived the seeds 0..100. More seeds detected 7 of them. For the others, the rounds and counters of 5,000 passing
+seeds were recorded once, and each mutation ran only on seeds that reach its round or its code. That detected 20 more, each within 102 runs.
+
+| Mutation | Why it survived | Change |
+|---|---|---|
+| `record-repaired-under-lease` | The store monitor takes an old manifest over a damaged one for further damage, so it could not report the repair. | A round corrupts the successor's manifest while the old owner's clock is stopped, and checks the stored epoch. |
+| `reply-confirmed-before-release` | An owner without its log's shard moves its volumes before anyone replaces it. | A round also cuts that owner off from its peers. |
+| `held-snapshot-is-not-reopened` | The round took the failed gateway for a lost connection, and ended before its assertion. | It resets the links, and always checks the detach. |
+| `write-back-session-opens-with-disabled-cache` | The next manifest update hides it. A first round checked the token, which a takeover changes in any case. | A round fails that update, and checks that a snapshot that was requested before the crash has the write, or fails. |
+| `seal-ignores-grant`, `one-grant-suffices`, `restarted-member-ignores-earlier-grant` | No takeover waits for a grant in version 4, and the simulator runs no other. | Removed. `seal_awaits_or_reports_the_last_grant` tests the member's side. |
+
+Four still survive. The reasons are by reading.
+
+| Mutation | Probable reason |
+|---|---|
+| `incoming-read-confirmed-by-peers` | It needs one of seven cases of a rare round, the pause of a whole peer set, and a further server. |
+| `owner-seal-keeps-lease` | A read now needs a heartbeat round, which a seal may stop without the fence of the lease. |
+| `resume-ignores-sent-detach` | The resumed gateway must connect before the killed one's detach arrives. |
+| `stalled-task-keeps-its-slot` | Few seeds hang as many volumes as there are slots. |

@@ -13,6 +13,7 @@ mod rebuilt_logs;
 mod shutdown;
 mod single_writer;
 mod snapshot_holds;
+mod stale_owners;
 mod wrong_bodies;
 
 use std::time::Duration;
@@ -99,6 +100,8 @@ pub enum Interleaving {
     Handover,
     CollectionDuringAttach,
     MoveWithoutPuts,
+    StaleOwner,
+    DisabledWriteCache,
 }
 
 impl Interleaving {
@@ -120,7 +123,7 @@ impl Interleaving {
         Self::LostReplayedEntry,
     ];
     /// These cost more time, and leave no damage, so they come first.
-    const RARE: [Self; 24] = [
+    const RARE: [Self; 26] = [
         Self::DuplicateAfterLostName,
         Self::FullGatewayMemory,
         Self::DetachBeforeReplay,
@@ -134,6 +137,8 @@ impl Interleaving {
         Self::DuplicateDrain,
         Self::StoppedClock,
         Self::PeerSetPause,
+        Self::StaleOwner,
+        Self::DisabledWriteCache,
         Self::MoveWithoutPuts,
         Self::LateRenewal,
         Self::CollectionBeforePin,
@@ -235,6 +240,8 @@ impl Workload {
             Interleaving::StoppedClock => round.read_after_clock_stop().await,
             Interleaving::PeerSetPause => round.read_after_peer_set_pause().await,
             Interleaving::MoveWithoutPuts => round.move_without_puts().await,
+            Interleaving::StaleOwner => round.run_stale_owner_round().await,
+            Interleaving::DisabledWriteCache => round.write_with_disabled_cache().await,
             Interleaving::LateRenewal => round.delay_last_renewal().await,
             Interleaving::CollectionBeforePin => round.collect_before_pin().await,
             Interleaving::EffectDuringRefusal => round.apply_request_during_refusal().await,

@@ -21,7 +21,7 @@ use crate::workload::gateway::shared_memory::SimulatedMemory;
 impl Round<'_> {
     pub(super) async fn read_after_peer_set_pause(&self) -> Option<()> {
         let name = &self.workload.create_unchecked_volume(VOLUME_BYTES).await?;
-        let result = match self.workload.random.draw_index(6) {
+        let result = match self.workload.random.draw_index(7) {
             0 => self.read_marked_volume(name).await,
             1 => self.read_unmarked_volume(name).await,
             2 => self.read_during_unmarking(name).await,
@@ -123,6 +123,10 @@ impl Round<'_> {
         let (gateway, reader) = self.attach_and_write(name).await?;
         let attachment = self.cluster.store.find_manifest(name)?.attachment?.position.attachment;
         let overwrite = async |taker: &Node| {
+            // The taker then acquires the volume without a fence, and the detach has to wait for one.
+            if self.workload.random.draw_bool(0.5) {
+                self.workload.open_export(CLIENT_HOST, &taker.address, name).await.ok()?;
+            }
             let (id, volume_name) = (self.workload.allocate_request_id(), name.to_owned());
             let request =
                 DetachVolumeRequest { attachment_id: attachment.to_string(), force: true };

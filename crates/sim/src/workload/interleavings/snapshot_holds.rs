@@ -5,6 +5,7 @@ use snapdisk_emulator::FaultConfig;
 use snapdisk_store::Operation;
 
 use super::{DELIVERY_DELAY, OLD_VALUE, Round, SNAPSHOT_NAME, verify_value};
+use crate::cluster::Cluster;
 
 impl Round<'_> {
     /// The store may refuse the hold until after the collection. The attach may then fail, but if it
@@ -31,8 +32,12 @@ impl Round<'_> {
             "a collection has dropped {target} under its gateway"
         );
         self.restart_owner().await?;
-        verify_value(&gateway.connect_client().await?, OLD_VALUE).await?;
+        let Cluster { network, nodes, runtime, .. } = self.cluster;
+        nodes.iter().for_each(|node| network.reset_connections(&gateway.host, &node.name));
+        runtime.sleep(DELIVERY_DELAY * 50).await;
+        let result =
+            async { verify_value(&gateway.connect_client().await?, OLD_VALUE).await }.await;
         assert_eq!(gateway.gateway.detach().await, Ok(()), "the gateway of {target} failed");
-        Some(())
+        result
     }
 }
