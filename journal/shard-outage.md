@@ -51,3 +51,10 @@ that a sharded server exited if the store briefly rejected the listing of the lo
 That expected failure first showed its symptom with the first shard, so its other three never ran. Two unrelated changes shifted the phase of the lease renewals. The symptom
 then vanished, and the second shard's case never ended: its move waits for the failed shard, and the test had no end of the outage. Which request waits was not established.
 The outage now lasts 12 s, and the test tries several phases.
+
+## A `replicated` volume without a set
+
+**Found by** an independent test, by a model. With two servers and so no replica set, such a volume stalled for the whole outage of its owner's log shard, while a `store` volume moved after 3.3 s.
+
+The move selected volumes by their class. It now selects those whose log cannot commit, which includes a replicated log without its set's grants. The release is the same, so the model is unchanged.
+The test is `replicated_volumes_without_a_set_leave_the_shard_of_the_log`.

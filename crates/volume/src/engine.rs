@@ -208,6 +208,12 @@ impl Engine {
     /// wait for the lease. Their CAS fails after any takeover, so the wait only avoids useless pauses.
     pub fn set_log_unavailable(&self, is_unavailable: bool) {
         self.0.log.is_unavailable.update(|current| *current = is_unavailable);
+        // A replicated log with the grants of its set still commits.
+        if let Some(replicated) = self.0.logs.get_replicated_log() {
+            let log = replicated.get_log();
+            let is_stalled = is_unavailable && !log.get_ownership().has_grants();
+            log.is_unavailable.update(|current| *current = is_stalled);
+        }
     }
 
     pub fn is_log_unavailable(&self) -> bool {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use snapdisk_api::{CreateSnapshotRequest, RequestId};
+use snapdisk_api::{CreateSnapshotRequest, DurabilityClass, RequestId, UpdateVolumeRequest};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_format::catalog::get_name_key;
 use snapdisk_format::keys::{get_log_state_key, get_manifest_key};
@@ -90,6 +90,26 @@ fn plain_connections_continue_while_the_shard_of_the_log_is_down() {
     run_for_each_shard(async |cluster, shard_index| {
         let clients = cluster.connect_new_volumes(0, VOLUME_COUNT).await.into_iter();
         let loads = clients.map(|client| Load::start(&cluster.runtime, client, 0)).collect();
+        cluster.sleep(1.0).await;
+        check_stalls(cluster, shard_index, loads).await;
+    });
+}
+
+/// No server has a replica disk, so these volumes commit through the failed shard.
+#[test]
+fn replicated_volumes_without_a_set_leave_the_shard_of_the_log() {
+    run_for_each_shard(async |cluster, shard_index| {
+        let (loads, _tasks): (_, Vec<_>) =
+            start_loads(cluster, VOLUME_COUNT).await.into_iter().unzip();
+        let set_class = |index| {
+            let durability = Some(DurabilityClass::Replicated);
+            let request = UpdateVolumeRequest { durability, ..Default::default() };
+            cluster.nodes[0].call(async move |server: Server| {
+                let name = format!("v{index}");
+                server.volumes.update_volume(RequestId(0), &name, request).await.unwrap();
+            })
+        };
+        join_all((0..VOLUME_COUNT).map(set_class)).await;
         cluster.sleep(1.0).await;
         check_stalls(cluster, shard_index, loads).await;
     });

@@ -184,6 +184,11 @@ impl Volume {
         receiver.await.unwrap_or(Err(VolumeError::Fenced))
     }
 
+    /// Reports whether the volume can commit nothing until the shard of its log returns.
+    pub fn is_log_unavailable(&self) -> bool {
+        *self.0.log.is_unavailable.lock()
+    }
+
     /// See [`crate::Engine::set_log_unavailable`].
     pub(super) async fn wait_unless_log_is_unavailable<E>(
         &self,
@@ -245,7 +250,7 @@ impl Volume {
     pub(super) async fn freeze_writes(&self) -> Result<FrozenWrites, VolumeError> {
         if self.is_replicated() {
             // In a store outage, the upload would hold the memory that evictions have to free.
-            self.get_lease().wait_until_held().await?;
+            self.wait_unless_log_is_unavailable(self.get_lease().wait_until_held()).await?;
         }
         let frozen = self.0.state.update(State::freeze_writes)?;
         self.0.state.wait_for_uploads(frozen.end.sequence).await;

@@ -36,8 +36,8 @@ impl Volume {
         let has_clients = |state: &State| {
             state.get_session_count() > own_session_count && state.check_serving().is_some()
         };
-        // Without its log, a `store` volume already stalls.
-        let is_stalled = *self.0.log.is_unavailable.lock() && !self.is_replicated();
+        // Without its log, the volume already stalls.
+        let is_stalled = self.is_log_unavailable();
         if is_stalled || !self.0.state.read(has_clients) {
             return Ok(false);
         }

@@ -41,7 +41,6 @@ impl PathMonitor {
                 }
                 tracing::warn!(key, "moving the volumes away, since the shard of the log is down");
                 runtime.record_event(&crate::events::LOG_SHARD_DOWN);
-                engine.set_log_unavailable(true);
                 self.move_volumes(&engine, &mover, log_shard).await;
             };
             tokio::select! {
@@ -71,15 +70,16 @@ impl PathMonitor {
         is_reached
     }
 
-    /// Runs until it is cancelled. A `replicated` volume stays, since its commits continue on its replicas.
+    /// Runs until it is cancelled. A `replicated` volume stays while its commits continue on its replicas.
     async fn move_volumes(&self, engine: &Engine, mover: &Arc<Mover>, log_shard: usize) {
         let Node { runtime, store, config, .. } = &*self.node;
         let can_move = |volume: &Volume| {
             store.get_shard_index(&get_manifest_key(volume.get_id())) != log_shard
-                && volume.get_manifest().epoch_durability == Durability::Store
+                && volume.is_log_unavailable()
                 && !mover.is_moving(volume.get_id())
         };
         loop {
+            engine.set_log_unavailable(true);
             let mut volumes = Vec::from_iter(engine.list_volumes().into_iter().filter(can_move));
             volumes.sort_by_cached_key(|volume| volume.get_status().session_count == 0);
             for batch in volumes.chunks(BATCH_VOLUME_COUNT) {
