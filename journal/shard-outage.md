@@ -58,3 +58,10 @@ The outage now lasts 12 s, and the test tries several phases.
 
 The move selected volumes by their class. It now selects those whose log cannot commit, which includes a replicated log without its set's grants. The release is the same, so the model is unchanged.
 The test is `replicated_volumes_without_a_set_leave_the_shard_of_the_log`.
+
+## A rejoin waited for an unrelated shard
+
+**Found by** an independent test, by a model. A server that was fenced during the outage of a shard stayed out until its end: it listed the log slots there, or placed its new log there.
+
+A rejoin now probes all shards first, and takes a random working one without a reservation if any fails. That costs two round trips in a sharded cluster, and 1.5 s if a shard hangs. A timeout around the old
+steps would cost nothing in the usual case, but would abandon a PUT of a log state. The test is `fenced_server_rejoins_while_another_shard_is_down`.

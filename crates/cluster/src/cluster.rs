@@ -204,7 +204,9 @@ impl Cluster {
             file: environment.replica_file.clone(),
         });
         let start_engine = || async {
-            Ok(start_incarnation(runtime, store, &object_cache, engine, name, nbd_address).await?)
+            let slot = LogSlot::reserve(runtime, store, name).await.map_err(ObjectError::from)?;
+            Ok(start_incarnation(runtime, store, &object_cache, engine, name, nbd_address, slot)
+                .await?)
         };
         let engine = retry_rejected_step(runtime, retry_interval, start_engine).await?;
         engine.set_earlier_logs(earlier_logs);
@@ -315,9 +317,20 @@ impl Cluster {
                     tracing::warn!(%error, "leaving the replicated log for another server to close");
                 }
             });
-            match start_incarnation(runtime, store, object_cache, engine_config, name, nbd_address)
+            let rejoin = async {
+                let slot = LogSlot::reserve_on_working_shard(runtime, store, name).await?;
+                start_incarnation(
+                    runtime,
+                    store,
+                    object_cache,
+                    engine_config,
+                    name,
+                    nbd_address,
+                    slot,
+                )
                 .await
-            {
+            };
+            match rejoin.await {
                 Ok(next) => {
                     runtime.record_event(&crate::events::SERVER_REJOINED);
                     next.set_earlier_logs(earlier_logs);
@@ -356,8 +369,8 @@ async fn start_incarnation(
     config: &EngineConfig,
     name: &str,
     address: &str,
+    slot: LogSlot,
 ) -> Result<Engine, ObjectError> {
-    let slot = LogSlot::reserve(runtime, store, name).await?;
     let engine = Engine::start(
         runtime.clone(),
         store.clone(),

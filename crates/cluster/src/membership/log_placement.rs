@@ -4,6 +4,9 @@
 //! reserves its slot with an object until it is one. Only the balance depends on that: the
 //! reservation of a server that has crashed makes one shard seem to have one log more.
 
+use std::time::Duration;
+
+use futures::future::join_all;
 use snapdisk_format::keys::get_log_state_key;
 use snapdisk_runtime::Runtime;
 use snapdisk_store::{PutOutcome, Store, StoreError};
@@ -13,6 +16,7 @@ use crate::membership::{MEMBER_PREFIX, parse_member_key};
 const RESERVATION_PREFIX: &str = "cluster/log-slots/";
 /// Each attempt places up to one server on each shard. The remaining servers choose at random.
 const MAX_ATTEMPT_COUNT: usize = 16;
+const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 
 pub(crate) struct LogSlot {
     pub shard_index: usize,
@@ -42,6 +46,26 @@ impl LogSlot {
         Ok(Self { shard_index, reservation_key: None })
     }
 
+    /// Like [`Self::reserve`], but takes a random working shard if only some work. A start needs all
+    /// shards anyway, but a running server must be able to rejoin during the outage of one.
+    pub async fn reserve_on_working_shard(
+        runtime: &Runtime,
+        store: &Store,
+        name: &str,
+    ) -> Result<Self, StoreError> {
+        let shard_count = store.get_shard_count();
+        if shard_count > 1 {
+            let probe = async |index| probe_shard(runtime, store, index).await.then_some(index);
+            let results = join_all((0..shard_count).map(probe)).await;
+            let working = Vec::from_iter(results.into_iter().flatten());
+            if (1..shard_count).contains(&working.len()) {
+                let shard_index = working[runtime.random_u64() as usize % working.len()];
+                return Ok(Self { shard_index, reservation_key: None });
+            }
+        }
+        Self::reserve(runtime, store, name).await
+    }
+
     pub fn delete_reservation(self, runtime: &Runtime, store: &Store) {
         let Some(key) = self.reservation_key else { return };
         let store = store.clone();
@@ -51,6 +75,19 @@ impl LogSlot {
             }
         });
     }
+}
+
+/// Returns whether shard `shard_index` accepts one write and read at once.
+pub(crate) async fn probe_shard(runtime: &Runtime, store: &Store, shard_index: usize) -> bool {
+    let key = (0_u64..)
+        .map(|number| format!("shard-{number}"))
+        .find(|key| store.get_shard_index(key) == shard_index)
+        .expect("the hash of the keys reaches every shard");
+    let is_reached = runtime.timeout(PROBE_TIMEOUT, store.probe_path(&key)).await == Ok(Ok(()));
+    if is_reached {
+        store.delete_path_probe(&key);
+    }
+    is_reached
 }
 
 fn get_reservation_key(shard_index: usize, slot: usize) -> String {

@@ -10,6 +10,7 @@ use snapdisk_emulator::FaultConfig;
 use snapdisk_format::catalog::get_name_key;
 use snapdisk_format::keys::{get_log_state_key, get_manifest_key};
 use snapdisk_format::manifest::Manifest;
+use snapdisk_log::takeover::read_log_state;
 use snapdisk_nbd::{Command, Request};
 use snapdisk_server::Server;
 
@@ -207,5 +208,27 @@ fn move_at_the_start_of_an_outage(phase_seconds: f64, write_delay_seconds: f64) 
             expect_open_connection(delayed.write(0, create_block(2)).await, symptom);
         };
         futures::join!(end_outage, move_and_write);
+    });
+}
+
+#[test]
+fn fenced_server_rejoins_while_another_shard_is_down() {
+    run_for_each_shard(async |cluster, shard_index| {
+        if cluster.store.get_shard_index("cluster/members/") == shard_index {
+            return;
+        }
+        // The failed shard then has the fewest logs.
+        cluster.nodes[0].call(async |server| server.shut_down().await).await.unwrap();
+        cluster.kill_node(0);
+        start_outage(cluster, shard_index);
+        for rejoin_count in 1..=3 {
+            let log = cluster.nodes[1].server.get_statistics().engine.log;
+            cluster.nodes[1].process.pause();
+            let read_state = async || read_log_state(&cluster.store, log).await.unwrap();
+            cluster.wait_until(async || read_state().await.is_closed()).await;
+            cluster.nodes[1].process.resume();
+            cluster.sleep(5.0).await;
+            assert_eq!(cluster.get_event_count("server_rejoined"), rejoin_count);
+        }
     });
 }

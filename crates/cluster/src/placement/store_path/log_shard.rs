@@ -12,7 +12,8 @@ use snapdisk_format::manifest::Durability;
 use snapdisk_volume::Engine;
 use snapdisk_volume::volume::Volume;
 
-use super::{PEER_PROBE_TIMEOUT, PathMonitor};
+use super::PathMonitor;
+use crate::membership::log_placement::probe_shard;
 use crate::node::Node;
 use crate::placement::load_sampling::Targets;
 use crate::placement::moves::Mover;
@@ -58,16 +59,7 @@ impl PathMonitor {
         let Node { runtime, store, .. } = &*self.node;
         let shard_count = store.get_shard_count();
         let offset = 1 + runtime.random_u64() as usize % (shard_count - 1);
-        let key = (0_u64..)
-            .map(|number| format!("shard-{number}"))
-            .find(|key| store.get_shard_index(key) == (log_shard + offset) % shard_count)
-            .expect("the hash of the keys reaches every shard");
-        let is_reached =
-            runtime.timeout(PEER_PROBE_TIMEOUT, store.probe_path(&key)).await == Ok(Ok(()));
-        if is_reached {
-            store.delete_path_probe(&key);
-        }
-        is_reached
+        probe_shard(runtime, store, (log_shard + offset) % shard_count).await
     }
 
     /// Runs until it is cancelled. A `replicated` volume stays while its commits continue on its replicas.
