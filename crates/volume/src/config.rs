@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use snapdisk_log::LogConfig;
 
-/// How a flush becomes durable.
+/// How a flush of a `store` volume becomes durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum CommitMode {

@@ -1,6 +1,8 @@
 //! Background tasks of a volume: write-back, checkpoints and the expiry of its attachment.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -137,7 +139,7 @@ impl Volume {
             }
             // A checkpoint that a flush waits for is not background work.
             let queued_at = runtime.now();
-            let slot = match config.commit_mode {
+            let slot = match self.0.state.read(|state| state.commit_mode) {
                 CommitMode::SharedLog => Some(background_checkpoint_slots.acquire().await),
                 CommitMode::CheckpointPerFlush => None,
             };
@@ -156,7 +158,21 @@ impl Volume {
             let volume_count =
                 self.0.registry.upgrade().map_or(0, |registry| registry.count_volumes());
             self.0.state.update(|state| state.share_dirty_block_budget(volume_count));
-            self.delay_after_failure("checkpoint", result).await;
+            tokio::select! {
+                biased;
+                () = self.delay_after_failure("checkpoint", result) => {}
+                never = self.spill_for_flushes() => match never {},
+            }
+        }
+    }
+
+    /// Completes the flushes of [`CommitMode::CheckpointPerFlush`] between two attempts of a failing checkpoint.
+    async fn spill_for_flushes(&self) -> Infallible {
+        loop {
+            self.0.state.wait_for_checkpoint_status(|status| status.is_flush_waiting).await;
+            if self.run_serialized(async |volume| volume.spill_writes().await).await.is_err() {
+                return pending().await;
+            }
         }
     }
 

@@ -150,3 +150,23 @@ fn damaged_entry_of_the_open_log_is_kept_until_its_repair() {
         assert_eq!(read_blocks(&session, [0, 1]).await, [1, 2]);
     });
 }
+
+#[test]
+fn flush_that_needs_a_checkpoint_does_not_wait_for_its_retry() {
+    run_test(async |mut fixture| {
+        fixture.config.commit_mode = snapdisk_volume::CommitMode::CheckpointPerFlush;
+        let first = fixture.start_server("a").await;
+        let session = first.open_session(VOLUME, PLAIN).await;
+        save_block(&session, 0, 1).await;
+        let root = session.get_volume().get_manifest().root.page.unwrap();
+        fixture.remove_object(&keys::get_object_key(root.object)).await;
+        let (second, session) = fixture.take_over(&first).await;
+        for value in 2..100 {
+            let save =
+                fixture.runtime.timeout(Duration::from_secs(1), save_block(&session, 1, value));
+            save.await.expect("a flush has waited for the retry of the checkpoint");
+        }
+        let (_third, session) = fixture.take_over(&second).await;
+        assert_eq!(read_block(&session, 1).await, 99);
+    });
+}

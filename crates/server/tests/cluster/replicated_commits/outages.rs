@@ -234,3 +234,16 @@ fn gateway_reconnects_in_an_outage() {
         verify_blocks(&client, 130).await;
     });
 }
+
+#[test]
+fn commit_mode_of_store_volumes_does_not_bypass_the_replicas() {
+    let configure = |config: &mut ServerConfig| {
+        use_separate_domains(config);
+        config.engine.commit_mode = snapdisk_volume::CommitMode::CheckpointPerFlush;
+    };
+    run_configured_cluster(3, configure, async |cluster| {
+        let client = connect_volume(cluster).await;
+        set_store_unavailable(cluster, true);
+        commit_without_stall(cluster, &client, 0, create_content(1)).await;
+    });
+}

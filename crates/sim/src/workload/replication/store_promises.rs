@@ -5,7 +5,6 @@ use std::time::Duration;
 use futures::future::join_all;
 use snapdisk_emulator::FaultConfig;
 use snapdisk_sim_runtime::DiskImage;
-use snapdisk_volume::CommitMode;
 use snapdisk_workload::{BLOCK_BYTES, CheckedClient};
 
 use super::{BLOCK_COUNT, ObservedSet, Round};
@@ -54,8 +53,8 @@ impl Round<'_> {
     pub(super) async fn verify_commits_in_outage(&self) {
         let Workload { cluster, runtime, .. } = self.workload;
         let engine = &cluster.config.server.engine;
-        let are_limits_sufficient = engine.commit_mode == CommitMode::SharedLog
-            && engine.max_inline_batch_bytes.min(engine.bulk_batch_bytes) >= 2 * BLOCK_BYTES
+        let are_limits_sufficient = engine.max_inline_batch_bytes.min(engine.bulk_batch_bytes)
+            >= 2 * BLOCK_BYTES
             && engine.write_buffer_bytes >= 4 * OUTAGE_WRITE_COUNT * BLOCK_BYTES;
         // A replica of an earlier round can fill a small disk until its half-open stream times out.
         let count_full_disks = || cluster.simulation.get_event_count("replica_disk_full");

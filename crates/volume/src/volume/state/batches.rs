@@ -226,7 +226,7 @@ impl State {
 
     /// Closes the open batch if its size requires that, and returns the work that must now start.
     pub(super) fn advance_pipeline(&mut self) -> PipelineWork {
-        if self.config.commit_mode != CommitMode::SharedLog {
+        if self.commit_mode != CommitMode::SharedLog {
             return PipelineWork::default();
         }
         self.close_large_batch();
@@ -277,7 +277,7 @@ impl State {
         else {
             return;
         };
-        if self.config.commit_mode != CommitMode::SharedLog {
+        if self.commit_mode != CommitMode::SharedLog {
             return;
         }
         let (segment, content) = if is_inline {

@@ -40,6 +40,8 @@ pub(in crate::volume) struct CheckpointStatus {
     pub is_needed: bool,
     /// The checkpoint must not wait for its interval.
     pub is_urgent: bool,
+    /// Only a checkpoint or a spill can complete a flush.
+    pub is_flush_waiting: bool,
 }
 
 /// The writes that a checkpoint or a spill contains.
@@ -110,20 +112,21 @@ impl State {
 
     /// Returns whether requests or a closed log depend on the end of the checkpoint in progress.
     pub fn is_checkpoint_awaited(&self) -> bool {
-        self.config.commit_mode == CommitMode::CheckpointPerFlush
+        self.commit_mode == CommitMode::CheckpointPerFlush
             || self.get_dirty_block_count() >= self.dirty_block_limit
             || !self.manifest.replay.is_empty()
     }
 
     pub(super) fn get_checkpoint_status(&self) -> CheckpointStatus {
         let Manifest { covered_sequence, replay, spill, .. } = &self.manifest.value;
-        let is_flush_waiting = self.config.commit_mode == CommitMode::CheckpointPerFlush
+        let is_flush_waiting = self.commit_mode == CommitMode::CheckpointPerFlush
             && self.flush_target > self.durable.sequence;
         CheckpointStatus {
             covered_sequence: *covered_sequence,
             is_needed: self.applied.sequence > *covered_sequence
                 || !replay.is_empty()
                 || spill.is_some(),
+            is_flush_waiting,
             is_urgent: is_flush_waiting
                 || self.needs_entry_below(self.first_unexpired_entry)
                 || self.get_dirty_block_count() >= self.dirty_block_limit

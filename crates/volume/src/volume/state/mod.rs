@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use snapdisk_blockmap::block_range::get_covering_blocks;
 use snapdisk_format::log::BatchRecord;
-use snapdisk_format::manifest::Manifest;
+use snapdisk_format::manifest::{Durability, Manifest};
 use snapdisk_format::{BlockIndex, EntryNumber, SegmentId, SegmentPosition, WriteSequence};
 use snapdisk_log::WritePosition;
 use snapdisk_records::Versioned;
@@ -40,10 +40,12 @@ use self::users::Users;
 use self::write_cache::WriteCache;
 use super::error::VolumeError;
 use super::overlay::Overlay;
-use crate::config::EngineConfig;
+use crate::config::{CommitMode, EngineConfig};
 
 pub(super) struct State {
     config: Arc<EngineConfig>,
+    /// A `replicated` volume always uses the log, which alone reaches its replicas.
+    pub commit_mode: CommitMode,
     phase: Phase,
     pause_edit: PauseEdit,
     /// Each outcome of that CAS ends the epoch.
@@ -133,6 +135,10 @@ impl State {
         replayed_batches: Vec<BatchRecord>,
     ) -> Self {
         let now = runtime.now();
+        let commit_mode = match manifest.epoch_durability {
+            Durability::Store => config.commit_mode,
+            Durability::Replicated => CommitMode::SharedLog,
+        };
         let attachment = manifest.attachment.as_ref();
         let mut position = WritePosition {
             sequence: manifest.covered_sequence,
@@ -154,6 +160,7 @@ impl State {
         let sequence = SegmentPosition::create_first_sequence(runtime.random_u64());
         let first_position = SegmentPosition { epoch: manifest.epoch, sequence };
         Self {
+            commit_mode,
             phase: Phase::Serving,
             pause_edit: PauseEdit::Unsent,
             is_release_sent: false,
