@@ -25,7 +25,7 @@ impl AccessScope for TenantScope {
     }
 
     fn check_volume(&self, manifest: &Manifest) -> Result<(), CatalogError> {
-        let (name, tenant) = (&manifest.name, manifest.tenant.as_deref());
+        let (name, tenant) = (&manifest.name, manifest.get_grant_tenant());
         if !self.grant.permits_volume(Access::Read, name, tenant) {
             return Err(create_missing_volume_error(name));
         }
@@ -46,5 +46,26 @@ impl GrantScope {
 
     pub fn run_request<F: Future>(&self, request: F) -> impl Future<Output = F::Output> + use<F> {
         run_in_scope(self.scope.clone(), request)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use snapdisk_format::VolumeId;
+    use snapdisk_format::manifest::{RestoreOrigin, VolumeState};
+
+    use super::*;
+
+    #[test]
+    fn temporary_volume_of_a_restore_is_no_template() {
+        let grant = Grant::new("acme", Access::Write, vec!["*".into()]).unwrap();
+        let grant = grant.limit_to_tenant("acme", vec!["*".into()]).unwrap();
+        let scope = GrantScope::new(&grant, Access::Read).scope.unwrap();
+        let volume = VolumeId(1);
+        let mut manifest = Manifest::new(volume, "restore-1", VolumeState::Ready);
+        manifest.restored_from = Some(RestoreOrigin { backup: 1, volume, client_marker: None });
+        assert!(scope.check_volume(&manifest).is_ok());
+        manifest.is_temporary = true;
+        assert!(matches!(scope.check_volume(&manifest), Err(CatalogError::NotFound(_))));
     }
 }

@@ -32,6 +32,13 @@ impl RestoreOrigin {
 }
 
 impl Manifest {
+    /// Returns the tenant by which grants are checked. A restore's temporary volume can have the data of
+    /// any tenant, so it gets a name that no tenant has, and is no template.
+    pub fn get_grant_tenant(&self) -> Option<&str> {
+        let is_fork_source = self.is_temporary && self.restored_from.is_some();
+        self.tenant.as_deref().or(is_fork_source.then_some("~restore"))
+    }
+
     /// Returns the fields that a restore needs, without any token. The snapshots include those whose
     /// `root_id` is in `fork_sources`, as hidden ones unless users see them. Without `is_named`, the
     /// result has no head and no other snapshot.

@@ -52,7 +52,7 @@ struct OpenContent {
 }
 
 fn may_write(grant: &Grant, manifest: &Manifest) -> bool {
-    grant.permits_volume(Access::Attach, &manifest.name, manifest.tenant.as_deref())
+    grant.permits_volume(Access::Attach, &manifest.name, manifest.get_grant_tenant())
 }
 
 /// Serves plain NBD clients.

@@ -86,7 +86,7 @@ pub(super) async fn authorize_volume_id(
     };
     // The replacement of a damaged manifest has no tenant and no content. Its gateway must learn of the deletion.
     let unknown_tenant = grant.get_tenant().filter(|_| manifest.epoch == DISCARDED_EPOCH);
-    let (name, tenant) = (&manifest.name, manifest.tenant.as_deref());
+    let (name, tenant) = (&manifest.name, manifest.get_grant_tenant());
     let tenant =
         tenant.or(unknown_tenant.filter(|&it| grant.permits_volume(access, name, Some(it))));
     // The error must not reveal the name of a volume that the credential cannot see.
