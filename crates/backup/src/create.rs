@@ -124,8 +124,9 @@ impl Coordinator<'_> {
         }
         // The scan follows the attempt's number, so it sees what preceded every lower number.
         let scan = self.scan_volumes().await?;
-        let Copies { entries, transferred_bytes, problems } =
+        let Copies { entries, transferred_bytes, mut problems } =
             self.copy_volumes(&catalog, run, scan).await?;
+        let tenants = read_quotas(context, &entries, self.names.is_empty(), &mut problems).await?;
         if !problems.is_empty() && !self.request.omit_failed {
             // A prune may have deleted the objects of an ended run, which then caused the problems.
             let is_open = location.read_catalog().await?.is_run_open(run);
@@ -133,7 +134,6 @@ impl Coordinator<'_> {
         }
         let ClusterRecord { settings, settings_source, .. } =
             read_required_record(&context.store, CLUSTER_RECORD_KEY).await?.value;
-        let tenants = read_quotas(context, &entries, self.names.is_empty()).await?;
         let volumes = remove_duplicate_names(entries.into_values().collect());
         let named = || volumes.iter().filter(|entry| entry.name.is_some());
         let mut backup = Backup {
@@ -247,8 +247,13 @@ impl Coordinator<'_> {
         let get_records = |id| [run_records.get(&id), bases.get(&id).map(|base| &base.record)];
         let records = volumes.flatten().flat_map(get_records).flatten().copied().collect();
         let damaged_records = self.find_damaged_records(records).await?;
-        bases.retain(|_, base| !damaged_records.contains(&base.record));
-        run_records.retain(|_, record| !damaged_records.contains(record));
+        for (record, key) in &damaged_records {
+            self.context.runtime.mark_coverage("backup_base_damaged");
+            let volume = record.get_volume();
+            tracing::warn!(%volume, key, "a backup lacks an object; copying the volume again");
+        }
+        bases.retain(|_, base| !damaged_records.contains_key(&base.record));
+        run_records.retain(|_, record| !damaged_records.contains_key(record));
         let mut fork_sources = BTreeMap::<VolumeId, BTreeSet<SnapshotId>>::new();
         for origin in levels.iter().flatten().filter_map(|id| scan.volumes[id].origin) {
             fork_sources.entry(origin.volume).or_default().insert(origin.snapshot);
@@ -294,17 +299,41 @@ impl Coordinator<'_> {
                 }
             }
         }
+        self.remove_unreadable_copies(&mut copies, run).await?;
         Ok(copies)
     }
 
-    /// Returns the `records` on which no copy may build, since it would inherit their damage.
+    /// Checks the records of `run` through this server's client. A server whose variables give the
+    /// location another endpoint has written its objects elsewhere.
+    async fn remove_unreadable_copies(
+        &self,
+        copies: &mut Copies,
+        run: RunNumber,
+    ) -> Result<(), ObjectError> {
+        let records = copies.entries.values().map(|entry| entry.record);
+        let records = records.filter(|record| record.get_run() == run).collect();
+        for (record, key) in self.find_damaged_records(records).await? {
+            if let Some(name) = copies.entries.remove(&record.get_volume()).and_then(|it| it.name) {
+                let message = format!(
+                    "{} lacks object {key} of the new copy; all servers must have the same endpoint \
+                     for it",
+                    self.location.name
+                );
+                let error = ApiError::new(ErrorCode::DataLoss, message);
+                copies.problems.push(describe_problem(name, error));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns those of `records` that lack an object, each with the key of one.
     async fn find_damaged_records(
         &self,
         records: BTreeSet<RecordId>,
-    ) -> Result<BTreeSet<RecordId>, ObjectError> {
+    ) -> Result<BTreeMap<RecordId, String>, ObjectError> {
         let inspector = RecordInspector::new(self.location);
         let mut results = pin!(inspector.inspect_records(Vec::from_iter(records)));
-        let mut damaged_records = BTreeSet::new();
+        let mut damaged_records = BTreeMap::new();
         while let Some((id, result)) = results.next().await {
             let key = match result {
                 Ok(InspectedRecord { damaged_pack: None, .. }) => continue,
@@ -312,10 +341,7 @@ impl Coordinator<'_> {
                 Err(error) if error.is_damage() => id.get_key(),
                 Err(error) => return Err(error),
             };
-            self.context.runtime.mark_coverage("backup_base_damaged");
-            let volume = id.get_volume();
-            tracing::warn!(%volume, key, "a backup object is lost or damaged; copying the volume again");
-            damaged_records.insert(id);
+            damaged_records.insert(id, key);
         }
         Ok(damaged_records)
     }

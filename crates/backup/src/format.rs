@@ -183,6 +183,10 @@ impl RecordId {
         self.0
     }
 
+    pub fn get_run(self) -> RunNumber {
+        self.1
+    }
+
     pub fn create_successor(base: Option<Self>, volume: VolumeId, run: u64, random: u64) -> Self {
         Self(volume, run, base.map_or(0, |Self(_, _, generation, _)| generation + 1), random)
     }

@@ -81,12 +81,17 @@ impl Locations {
         access: Access,
     ) -> Result<LocationClient, ApiError> {
         let runtime = &self.runtime;
-        let refuse = |message| ApiError::new(ErrorCode::FailedPrecondition, message);
-        let connector = self.connector.as_ref();
-        let connector = connector.ok_or_else(|| refuse("this server has no S3 client".into()))?;
+        let connector = self.connector.as_ref().ok_or_else(|| {
+            ApiError::new(ErrorCode::FailedPrecondition, "this server has no S3 client")
+        })?;
         let shard = connector.connect_location(location)?;
         let name = shard.name.clone();
-        let refuse = |cause: String| refuse(format!("cannot use backup location {name}: {cause}"));
+        let fail = |code, cause: String| {
+            ApiError::new(code, format!("cannot use backup location {name}: {cause}"))
+        };
+        let refuse = |cause| fail(ErrorCode::FailedPrecondition, cause);
+        // A rejection ends a request before its timeout, which therefore means an outage.
+        let report_outage = |cause| fail(ErrorCode::Unavailable, cause);
         // A hedge would send a pack twice, and no client waits for these requests.
         let config = StoreConfig { is_hedging_enabled: false, ..StoreConfig::default() };
         let mut store = Store::new(runtime.clone(), shard.backend.clone(), config.clone());
@@ -99,7 +104,7 @@ impl Locations {
             Ok(Err(error)) => return Err(refuse(error.to_string())),
             Err(timeout) => {
                 let cause = store.get_outage().map(|outage| outage.last_error.to_string());
-                return Err(refuse(cause.unwrap_or_else(|| timeout.to_string())));
+                return Err(report_outage(cause.unwrap_or_else(|| timeout.to_string())));
             }
         }
         if access == Access::Write {
@@ -107,7 +112,7 @@ impl Locations {
             let opening =
                 open_backend_with_version(runtime, vec![shard], None, LOCATION_FORMAT_VERSION);
             let backend = runtime.timeout(STORE_TEST_TIMEOUT, opening).await;
-            let backend = backend.map_err(|timeout| refuse(timeout.to_string()))?;
+            let backend = backend.map_err(|timeout| report_outage(timeout.to_string()))?;
             let backend = backend.map_err(|error| refuse(error.to_string()))?;
             store = Store::new(runtime.clone(), backend, config);
         }

@@ -55,7 +55,8 @@ async fn run_prune(
     request: &PruneBackupsRequest,
     scheduling_cluster: Option<u64>,
 ) -> Result<PruneBackupsReport, ApiError> {
-    let location = context.locations.open_location(&request.location, Access::Write).await?;
+    let access = if request.dry_run { Access::Read } else { Access::Write };
+    let location = context.locations.open_location(&request.location, access).await?;
     let mut pruner = Pruner {
         context,
         location: &location,
@@ -68,6 +69,10 @@ async fn run_prune(
     };
     let prune = async {
         let catalog = pruner.remove_entries().await?;
+        // The verification of an empty listing can send a PUT.
+        if catalog.last_run == 0 {
+            return Ok(());
+        }
         match pruner.planner.read_references(&catalog).await {
             // The backup is retired, so a later prune can drop it without reading it.
             Err(error) if error.is_damage() => return Ok(()),

@@ -9,12 +9,13 @@ use snapdisk_api::{
     RequestId,
 };
 use snapdisk_format::Feature;
+use snapdisk_format::request::get_archive_prefix;
 use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_record, swap_record};
 
 use crate::dispatch::TaskDistributor;
-use crate::location::wait_for_outage;
+use crate::location::{Access, wait_for_outage};
 use crate::prune::prune_scheduled_backups;
-use crate::schedule_record::{SCHEDULE_KEY, ScheduleRecord};
+use crate::schedule_record::{REQUEST_SCOPE, SCHEDULE_KEY, ScheduleRecord};
 use crate::{Context, create_backup};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(60);
@@ -55,7 +56,8 @@ impl Context {
     }
 
     pub async fn get_schedule(&self) -> Result<BackupScheduleInfo, ApiError> {
-        Ok(self.edit_schedule(|_| ()).await?.describe_schedule())
+        let record = self.read_schedule(true).await?;
+        Ok(record.map(|record| record.value).unwrap_or_default().describe_schedule())
     }
 
     /// Follows a backup of all volumes. With a schedule, only its location counts.
@@ -81,21 +83,48 @@ impl Context {
 
     pub async fn run_schedule(&self, distributor: &dyn TaskDistributor) {
         let mut delay = self.runtime.random_duration(POLL_INTERVAL);
+        let (mut is_first_poll, mut next_claim_time) = (true, self.runtime.now());
         loop {
             self.runtime.sleep(std::mem::replace(&mut delay, POLL_INTERVAL)).await;
-            if self.store.is_feature_active(Feature::Backups)
+            if !self.store.is_feature_active(Feature::Backups) {
+                continue;
+            }
+            let is_due = match Box::pin(self.poll_schedule(is_first_poll)).await {
+                Ok(is_due) => is_due,
+                Err(error) => {
+                    tracing::warn!(%error, "the scheduled backup has failed to start");
+                    continue;
+                }
+            };
+            is_first_poll = false;
+            if is_due
+                && self.runtime.now() >= next_claim_time
                 && let Err(error) = Box::pin(self.run_due_backup(distributor)).await
             {
                 tracing::warn!(%error, "the scheduled backup has failed");
+                // The cause may be this server's, so each other one polls the expired claim first.
+                let claim_timeout = Duration::from_secs(CLAIM_TIMEOUT_SECONDS);
+                next_claim_time = self.runtime.now() + claim_timeout + POLL_INTERVAL;
             }
         }
+    }
+
+    /// Returns whether a backup is due that this server can coordinate.
+    async fn poll_schedule(&self, is_first_poll: bool) -> Result<bool, ApiError> {
+        let record =
+            self.read_schedule(is_first_poll).await?.map(|it| it.value).unwrap_or_default();
+        let is_due = record.is_due(self.get_unix_seconds()) && self.host.is_serving();
+        if let Some(location) = record.get_location().filter(|_| is_due) {
+            self.locations.open_location(location, Access::Write).await?;
+        }
+        Ok(is_due)
     }
 
     async fn run_due_backup(&self, distributor: &dyn TaskDistributor) -> Result<(), ApiError> {
         let claim_id = self.runtime.random_u64();
         let has_claim = |record: &ScheduleRecord| record.claim.is_some_and(|it| it.0 == claim_id);
         let claim_backup = |record: &mut ScheduleRecord| {
-            if record.is_due(self.get_unix_seconds()) && self.host.is_serving() {
+            if record.is_due(self.get_unix_seconds()) {
                 record.claim = Some((claim_id, self.get_unix_seconds()));
                 record.attempt_count += 1;
             }
@@ -131,7 +160,7 @@ impl Context {
         let release_claim = |record: &mut ScheduleRecord| {
             record.claim.take_if(|claim| claim.0 == claim_id);
         };
-        Ok(self.edit_schedule(release_claim).await.map(drop)?)
+        self.edit_schedule(release_claim).await.map(drop)
     }
 
     async fn back_up_and_prune(
@@ -158,13 +187,44 @@ impl Context {
         Ok(())
     }
 
+    /// Returns `None` if the record has never existed. It is never deleted, so its absence is damage if
+    /// this server has seen a request in it or, with `checks_archive`, if one is archived. The metrics
+    /// then keep their schedule, so that the alert fires.
+    async fn read_schedule(
+        &self,
+        checks_archive: bool,
+    ) -> Result<Option<Versioned<ScheduleRecord>>, ApiError> {
+        let mut has_existed = self.schedule_record.lock().request_id != 0;
+        let mut stored = read_record::<ScheduleRecord>(&self.store, SCHEDULE_KEY).await?;
+        if stored.is_none() && !has_existed && checks_archive {
+            let prefix = get_archive_prefix(REQUEST_SCOPE);
+            let listing = self.store.list_unverified(&prefix, None, Some(&prefix)).await;
+            has_existed =
+                listing.map_err(ObjectError::from)?.iterate_found_objects().next().is_some();
+            if has_existed {
+                stored = read_record(&self.store, SCHEDULE_KEY).await?;
+            }
+        }
+        match &stored {
+            Some(record) => self.schedule_record.lock().clone_from(record),
+            None if has_existed => {
+                let message = format!(
+                    "object {SCHEDULE_KEY} is lost; set the schedule again with `snapdisk backup \
+                     schedule`, or remove it with --off"
+                );
+                return Err(ApiError::new(ErrorCode::DataLoss, message));
+            }
+            None => {}
+        }
+        Ok(stored)
+    }
+
     /// Applies the idempotent `edit`. Sends no PUT if that changes nothing.
     async fn edit_schedule(
         &self,
         edit: impl Fn(&mut ScheduleRecord),
-    ) -> Result<ScheduleRecord, ObjectError> {
-        let mut stored: Option<Versioned<ScheduleRecord>> =
-            read_record(&self.store, SCHEDULE_KEY).await?;
+    ) -> Result<ScheduleRecord, ApiError> {
+        let mut stored = self.read_schedule(true).await?;
         loop {
             let current = stored.as_deref().cloned().unwrap_or_default();
             self.schedule_record.lock().clone_from(&current);

@@ -9,10 +9,8 @@ use snapdisk_records::{RequestArchive, SwapOutcome, find_record_damage, read_rec
 
 use crate::Context;
 use crate::location::Access;
-use crate::schedule_record::{SCHEDULE_KEY, ScheduleRecord};
+use crate::schedule_record::{REQUEST_SCOPE, SCHEDULE_KEY, ScheduleRecord};
 
-/// The scope in the archive of requests. No volume has this name.
-const REQUEST_SCOPE: &str = "~backup-schedule";
 const MIN_INTERVAL_SECONDS: u64 = 60;
 /// Below the API client's first timeout.
 const FENCE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -34,8 +32,14 @@ impl Context {
                 );
                 return Err(ApiError::new(ErrorCode::InvalidArgument, message));
             }
-            // Another attempt may reach the location, so this refusal is recorded too.
-            refusal = self.locations.open_location(location, Access::Write).await.err();
+            // Another attempt may be admitted to the location, so this refusal is recorded too. It
+            // must not replace a damaged record.
+            if let Err(error) = self.locations.open_location(location, Access::Write).await {
+                if error.is_retryable() || self.get_schedule().await.is_err() {
+                    return Err(error);
+                }
+                refusal = Some(error);
+            }
         }
         let damage = find_record_damage::<ScheduleRecord>(&self.store, SCHEDULE_KEY).await?;
         if let Some(damage) = damage.filter(|damage| damage.get_etag().is_some()) {

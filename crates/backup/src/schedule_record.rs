@@ -7,6 +7,8 @@ use snapdisk_records::{ObjectError, read_record};
 use snapdisk_store::Store;
 
 pub(crate) const SCHEDULE_KEY: &str = "cluster/backup-schedule";
+/// The scope in the archive of requests. No volume has this name.
+pub(crate) const REQUEST_SCOPE: &str = "~backup-schedule";
 
 /// Replaced only by compare-and-swap.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

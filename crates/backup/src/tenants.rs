@@ -3,24 +3,26 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use snapdisk_api::{CatalogError, RequestId};
+use snapdisk_api::{CatalogError, Problem, RequestId};
 use snapdisk_catalog::tenants::{QuotaChange, create_tenant};
 use snapdisk_format::VolumeId;
 use snapdisk_format::tenant::{TENANTS_PREFIX, TenantRecord, get_tenant_key};
-use snapdisk_records::{ObjectError, read_record};
+use snapdisk_records::{ObjectError, read_record, read_required_record};
 
 use crate::Context;
+use crate::dispatch::describe_problem;
 use crate::format::IndexEntry;
 use crate::list::Selection;
 
 const MAX_CONCURRENT_TENANTS: usize = 64;
 
-/// Returns the quotas of the tenants of `entries` or, with `has_all_tenants`, of all tenants. A
-/// damaged record is left out, so that it prevents no backup.
+/// Returns the quotas of the tenants of `entries` or, with `has_all_tenants`, of all tenants. Adds
+/// each whose record is lost or corrupt to `problems`, since a restore would give it no quota.
 pub(crate) async fn read_quotas(
     context: &Context,
     entries: &BTreeMap<VolumeId, IndexEntry>,
     has_all_tenants: bool,
+    problems: &mut Vec<Problem>,
 ) -> Result<BTreeMap<String, (Option<u64>, Option<u64>)>, ObjectError> {
     let mut names = BTreeSet::new();
     for entry in entries.values() {
@@ -32,18 +34,22 @@ pub(crate) async fn read_quotas(
         }
     }
     let read_tenant = |name: String| async move {
-        let record = read_record::<TenantRecord>(&context.store, &get_tenant_key(&name)).await;
+        let key = get_tenant_key(&name);
+        let record = read_required_record::<TenantRecord>(&context.store, &key).await;
         (name, record)
     };
     let mut records = stream::iter(names).map(read_tenant).buffered(MAX_CONCURRENT_TENANTS);
     let mut quotas = BTreeMap::new();
     while let Some((name, record)) = records.next().await {
         match record {
-            Ok(Some(record)) if !record.is_deleted => {
+            Ok(record) if record.is_deleted => {}
+            Ok(record) => {
                 quotas.insert(name, (record.max_volume_count, record.max_size_bytes));
             }
-            Err(error) if !error.is_damage() => return Err(error),
-            _ => {}
+            Err(error) if error.is_damage() => {
+                problems.push(describe_problem(format!("quotas of tenant {name}"), error.into()));
+            }
+            Err(error) => return Err(error),
         }
     }
     Ok(quotas)

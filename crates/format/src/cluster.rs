@@ -74,7 +74,8 @@ pub enum SettingsSource {
     UpgradedServers,
     /// The configuration of a server that found the record missing or corrupt.
     Recovery,
-    /// Configurations of which only a later one has scheduled snapshots, and so their expiry.
+    /// Configurations of which only a later one has scheduled snapshots, and so their expiry. Also the
+    /// backup of a cluster whose retention was unknown.
     ConflictingServers,
     /// An administrative request.
     Request,

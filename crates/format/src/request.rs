@@ -21,7 +21,11 @@ impl Record for ArchivedRequest {
 
 /// `scope` is a volume's name, or [`SETTINGS_SCOPE`]. `id` and its complement have the same key.
 pub fn get_archived_request_key(scope: &str, id: u64) -> String {
-    format!("requests/{scope}/{:016x}", id.min(!id))
+    format!("{}{:016x}", get_archive_prefix(scope), id.min(!id))
+}
+
+pub fn get_archive_prefix(scope: &str) -> String {
+    format!("requests/{scope}/")
 }
 
 /// The only logs on which the attempts of one `drain` or `declare-lost` request may act.

@@ -224,15 +224,18 @@ impl BackupService {
         }
         let revoke_credentials = settings.revoked_credentials.into_iter().collect();
         let mut request = UpdateSettingsRequest { revoke_credentials, ..Default::default() };
-        // Without a schedule, no snapshot expires by a retention that no request has stated.
-        let interval = if is_retention_unknown { 0 } else { settings.schedule.interval_seconds };
+        let interval = settings.schedule.interval_seconds;
         let retention = settings.schedule.retention_seconds.max(1);
         let timeout = settings.attachment_timeout.as_secs().max(1);
         let durability = encode_durability(settings.default_durability);
         let mut skipped_settings = Vec::new();
         if is_whole_cluster {
-            request.snapshot_interval_seconds = Some(interval);
-            request.snapshot_retention_seconds = Some(retention);
+            if is_retention_unknown {
+                self.cluster.settings.set_unconfirmed_schedule(settings.schedule).await?;
+            } else {
+                request.snapshot_interval_seconds = Some(interval);
+                request.snapshot_retention_seconds = Some(retention);
+            }
             request.attachment_timeout_seconds = Some(timeout);
             request.default_durability = Some(durability);
         } else {

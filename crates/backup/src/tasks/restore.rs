@@ -53,7 +53,7 @@ pub(crate) struct RestoredVolume {
 }
 
 impl RestoreTask {
-    pub(super) async fn execute(self, worker: &Worker) -> Result<RestoredVolume, ApiError> {
+    pub(super) async fn execute(mut self, worker: &Worker) -> Result<RestoredVolume, ApiError> {
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
@@ -73,6 +73,10 @@ impl RestoreTask {
                         }
                         _ => Err(error.into()),
                     };
+                }
+                // A fork's own record has all that it needs, and the damage may be in other objects.
+                Err(CatalogError::Damaged(cause)) if self.parent.take().is_some() => {
+                    tracing::warn!(self.name, cause, "restoring a fork without its source");
                 }
                 Err(error) => return Err(error.into()),
             }

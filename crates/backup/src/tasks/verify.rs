@@ -43,26 +43,27 @@ impl Worker {
 impl VerifyTask {
     /// Returns the verified bytes.
     pub(super) async fn execute(self, worker: &Worker) -> Result<u64, ApiError> {
-        match self.verify_record(worker, self.base).await {
-            // The damage may be that of the base alone.
-            Err(error) if error.is_damage() && self.base.is_some() => {
-                Ok(self.verify_record(worker, None).await?)
+        let others = Vec::from_iter([self.base, self.parent].into_iter().flatten());
+        match self.verify_record(worker, &others).await {
+            // The damage may be in an object that only another record needs.
+            Err(error) if error.is_damage() && !others.is_empty() => {
+                Ok(self.verify_record(worker, &[]).await?)
             }
             result => Ok(result?),
         }
     }
 
-    /// Skips what the record shares with `base` or else with its parent.
+    /// Skips what the record shares with the first of `others` that shares a root with it.
     async fn verify_record(
         &self,
         worker: &Worker,
-        base: Option<RecordId>,
+        others: &[RecordId],
     ) -> Result<u64, ObjectError> {
         let context = &worker.context;
         let (manifest, mut packs) = worker.read_complete_record(self.record).await?;
         let _permit = context.admit_volume(&manifest).await;
         let mut shared = VolumeRecord::default();
-        for other in [base, self.parent].into_iter().flatten() {
+        for &other in others {
             if shared.roots.is_empty() {
                 shared = find_shared_roots(worker, other, &manifest, &packs).await?;
             }

@@ -59,7 +59,10 @@ async fn commands_back_up_list_verify_restore_and_prune() {
         (format!("create {location} missing"), "volume missing does not exist"),
         (format!("create --location {own_store}"), "it is the store of a cluster"),
         ("create --location backups".to_owned(), "expected s3://BUCKET[/PREFIX]"),
-        (format!("list --location s3://b --endpoint http://{closed_address}"), "cannot use backup"),
+        (
+            format!("list --location s3://b --endpoint http://{closed_address} --api-timeout 10s"),
+            "cannot use backup",
+        ),
         (format!("verify {location} --backup 1"), "has no complete backup 1"),
         (format!("restore {location} work old --as x"), "exactly one volume"),
         (format!("prune {location} --keep 0"), "must be at least 1"),

@@ -238,9 +238,27 @@ impl SettingsManager {
 
     /// Adds a request to the cluster record that changes no setting, and that no backup has.
     pub async fn record_restore(&self) -> Result<(), ApiError> {
+        self.commit_own_request(|_| ()).await
+    }
+
+    /// Sets the schedule of snapshots, and suspends their expiry until a request states the retention.
+    pub async fn set_unconfirmed_schedule(&self, schedule: Schedule) -> Result<(), ApiError> {
+        // The other servers would take the source `Recovery` for a loss of the record.
+        let source = SettingsSource::ConflictingServers;
+        self.commit_own_request(|it| {
+            (it.settings.schedule, it.settings_source) = (schedule, source)
+        })
+        .await
+    }
+
+    async fn commit_own_request(
+        &self,
+        change: impl Fn(&mut ClusterRecord),
+    ) -> Result<(), ApiError> {
         let id = self.node.runtime.random_u64();
         let edit = |record: &mut ClusterRecord| {
             if !record.request_ids.contains(&id) {
+                change(record);
                 record.request_ids.push(id);
             }
         };

@@ -333,6 +333,7 @@ fn unreachable_location_fails_the_request() {
                 error.message.starts_with("cannot use backup location s3://backups"),
                 "{error}"
             );
+            assert!(error.is_retryable());
         },
     );
 }

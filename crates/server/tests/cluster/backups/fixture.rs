@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join, join_all};
+use parking_lot::Mutex;
 use snapdisk_api::{
     ApiError, BackupInfo, BackupLocation, BackupReport, CheckRequest, CreateBackupRequest,
     CreateSnapshotRequest, DeleteVolumeRequest, GcRequest, PruneBackupsReport, PruneBackupsRequest,
@@ -31,6 +32,8 @@ pub struct BackupBucket {
     pub objects: Arc<MemoryStore>,
     pub faults: Arc<FaultyStore>,
     pub requests: Arc<CountingStore>,
+    /// What the next clients get instead of this bucket, as with other variables.
+    pub substitutes: Mutex<Vec<Arc<dyn StoreBackend>>>,
 }
 
 impl BackupBucket {
@@ -38,7 +41,7 @@ impl BackupBucket {
         let (objects, config) = (Arc::new(MemoryStore::new()), FaultConfig::with_latency(LATENCY));
         let faults = Arc::new(FaultyStore::new(runtime.clone(), objects.clone(), config));
         let requests = Arc::new(CountingStore::new(faults.clone()));
-        Arc::new(Self { objects, faults, requests })
+        Arc::new(Self { objects, faults, requests, substitutes: Mutex::default() })
     }
 
     pub fn set_latency(&self, latency: Duration) {
@@ -78,7 +81,8 @@ impl BackupBucket {
 
 impl BackupConnector for BackupBucket {
     fn connect_location(&self, location: &BackupLocation) -> Result<Shard, ApiError> {
-        Ok(Shard { name: location.url.clone(), backend: self.requests.clone() })
+        let backend = self.substitutes.lock().pop().unwrap_or(self.requests.clone());
+        Ok(Shard { name: location.url.clone(), backend })
     }
 }
 
@@ -235,6 +239,14 @@ impl Cluster {
 
     pub async fn prune_backups(&self, backups: &[u64], keep: Option<u32>) -> PruneBackupsReport {
         self.request_prune(backups, keep).await.unwrap()
+    }
+
+    /// Makes server `index` keep `backend` as its client of the location. It must have no writing client yet.
+    pub async fn substitute_location(&self, index: usize, backend: Arc<dyn StoreBackend>) {
+        self.backup_bucket.substitutes.lock().push(backend);
+        let request = PruneBackupsRequest { location: get_location(), ..Default::default() };
+        let prune = async |server: Server| server.backups.prune_backups(request).await;
+        self.nodes[index].call(prune).await.unwrap();
     }
 
     pub async fn list_backups(&self) -> Vec<BackupInfo> {

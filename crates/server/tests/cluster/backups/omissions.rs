@@ -1,6 +1,10 @@
 //! A command that lacks a volume names it, and fails.
 
+use std::sync::Arc;
+
 use snapdisk_api::Problem;
+use snapdisk_emulator::MemoryStore;
+use snapdisk_store::PutCondition;
 
 use super::*;
 
@@ -67,5 +71,26 @@ fn restore_of_all_volumes_takes_a_backup_of_named_ones_only_by_its_identifier() 
         assert!(error.message.contains("has no backup of all volumes"), "{error}");
         let request = RestoreBackupRequest { backup: Some(1), ..Default::default() };
         assert_eq!(cluster.request_restore(request).await.unwrap().restored_volume_count, 1);
+    });
+}
+
+#[test]
+fn backup_names_the_volumes_that_a_server_has_copied_to_another_bucket() {
+    run_cluster(2, async |cluster| {
+        for name in ["a", "b"] {
+            cluster.create_volume(name).await;
+        }
+        cluster.substitute_location(1, Arc::new(MemoryStore::new())).await;
+        let report = cluster.request_backup(Default::default()).await;
+        assert_eq!((report.backup, report.problems.len()), (None, 1));
+    });
+}
+
+#[test]
+fn backup_names_a_tenant_whose_quotas_are_unreadable() {
+    run_cluster(1, async |cluster| {
+        cluster.objects.put("tenants/acme", "corrupt".into(), PutCondition::Always).await.unwrap();
+        let report = cluster.request_backup(Default::default()).await;
+        assert_eq!(list_names(&report.problems), ["quotas of tenant acme"]);
     });
 }

@@ -1,5 +1,6 @@
 //! The settings of a restore, its cancellation, and its access to the location.
 
+use snapdisk_api::PruneBackupsRequest;
 use snapdisk_store::Operation;
 
 use super::*;
@@ -90,5 +91,95 @@ fn readers_need_no_write_access_to_skip_or_name_a_corrupt_object() {
         assert!(!cluster.verify_backup(2).await.problems[0].is_unverified);
         cluster.restore_as(1, "a", "a").await;
         assert_eq!(read_settings(cluster).await.revoked_credentials, ["first", "second"]);
+    });
+}
+
+#[test]
+fn fork_is_restored_although_bytes_that_it_does_not_need_are_corrupt() {
+    run_cluster(1, async |cluster| {
+        let mut content = Content::new();
+        cluster.create_volume("base").await;
+        cluster.write_generation("base", &mut content, 0..8, 1).await;
+        cluster.add_snapshot("base", "clean").await;
+        cluster.add_fork("base", Some("clean"), "fork").await;
+        let request = CreateBackupRequest { volumes: to_names(&["fork"]), ..Default::default() };
+        cluster.request_backup(request).await;
+        cluster.write_generation("fork", &mut content, 0..1, 2).await;
+        cluster.back_up_all().await;
+        // The last item before the pack's table is the root page that the fork has replaced.
+        let corrupt_root_page = |bytes: &mut Vec<u8>| {
+            let table_offset = bytes.windows(4).rposition(|window| window == b"SDBP").unwrap();
+            bytes[table_offset - 8] ^= 1;
+        };
+        let bucket = &cluster.backup_bucket;
+        bucket.edit_object(&bucket.list_keys("packs", 1)[0], corrupt_root_page).await;
+        assert_eq!(cluster.verify_backup(2).await.problems, []);
+        cluster.replace_cluster().await;
+        assert_eq!(cluster.request_restore(Default::default()).await.unwrap().problems, []);
+        assert!(cluster.has_content("fork", &content).await);
+    });
+}
+
+#[test]
+fn restore_keeps_the_schedule_of_snapshots_and_the_suspension_of_their_expiry() {
+    run_cluster(1, async |cluster| {
+        let snapshot_retention_seconds = Some(RETENTION_SECONDS);
+        let request = UpdateSettingsRequest { snapshot_retention_seconds, ..Default::default() };
+        update_settings(cluster, request).await;
+        cluster.kill_node(0);
+        cluster.objects.delete(&["cluster/record".to_owned()]).await.unwrap();
+        cluster.nodes[0] = cluster.start_node(0).await;
+        let settings = read_settings(cluster).await;
+        assert!(settings.is_expiry_suspended && settings.snapshot_interval_seconds > 0);
+        cluster.back_up_all().await;
+        cluster.replace_cluster().await;
+        cluster.request_restore(Default::default()).await.unwrap();
+        cluster.sleep(10.0).await;
+        assert_eq!(read_settings(cluster).await, settings);
+    });
+}
+
+#[test]
+fn dry_run_writes_nothing_to_an_empty_location() {
+    run_cluster(1, async |cluster| {
+        let location = get_location();
+        let request = PruneBackupsRequest { location, dry_run: true, ..Default::default() };
+        let prune = async |server: Server| server.backups.prune_backups(request).await;
+        cluster.nodes[0].call(prune).await.unwrap();
+        assert_eq!(cluster.backup_bucket.objects.list_objects(""), []);
+    });
+}
+
+/// Creates `base` and `fork`, whose source is a hidden snapshot.
+async fn create_fork_of_live_volume(cluster: &Cluster) {
+    create_full_volume(cluster, "base").await;
+    cluster.add_fork("base", None, "fork").await;
+}
+
+#[test]
+#[should_panic(expected = "the restore has copied the fork's source again")]
+fn fork_of_a_live_volume_that_is_restored_after_it_shares_its_blocks() {
+    run_cluster(1, async |cluster| {
+        create_fork_of_live_volume(cluster).await;
+        cluster.back_up_all().await;
+        cluster.replace_cluster().await;
+        cluster.restore_as(1, "base", "base").await;
+        let request = RestoreBackupRequest { volumes: to_names(&["fork"]), ..Default::default() };
+        let bytes = cluster.request_restore(request).await.unwrap().transferred_bytes;
+        assert!(bytes < FULL_BYTES / 8, "the restore has copied the fork's source again");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the backup has copied the fork's source again")]
+fn fork_of_a_live_volume_that_is_backed_up_after_it_shares_its_blocks() {
+    run_cluster(1, async |cluster| {
+        create_fork_of_live_volume(cluster).await;
+        let mut bytes = 0;
+        for name in ["base", "fork"] {
+            let request = CreateBackupRequest { volumes: to_names(&[name]), ..Default::default() };
+            bytes = cluster.request_backup(request).await.backup.unwrap().transferred_bytes;
+        }
+        assert!(bytes < FULL_BYTES / 8, "the backup has copied the fork's source again");
     });
 }

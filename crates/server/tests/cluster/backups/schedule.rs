@@ -1,6 +1,9 @@
 //! Changes of the schedule of backups, which race with its prunes and with their own duplicates.
 
+use std::sync::Arc;
+
 use snapdisk_api::{ApiError, BackupSchedule, RequestId};
+use snapdisk_emulator::FaultyStore;
 
 use super::*;
 
@@ -67,7 +70,7 @@ fn change_of_the_schedule_stops_a_prune_that_has_read_the_previous_one() {
 #[test]
 fn late_duplicate_of_an_applied_or_a_refused_request_changes_nothing() {
     run_cluster(1, async |cluster| {
-        let faults = FaultConfig { is_unavailable: true, ..Default::default() };
+        let faults = FaultConfig { rejection_probability: 1.0, ..Default::default() };
         cluster.backup_bucket.faults.set_config(faults);
         assert!(set_keep(cluster, 1, Some(1)).await.is_err());
         cluster.backup_bucket.set_latency(LATENCY);
@@ -92,5 +95,37 @@ fn slow_backup_does_not_set_back_the_time_of_the_last_one() {
         let get = async |server: Server| server.backups.context.get_schedule().await.unwrap();
         let time = cluster.nodes[0].call(get).await.last_backup_at_unix_seconds;
         assert_eq!(time, Some(later.started_at_unix_seconds));
+    });
+}
+
+#[test]
+fn another_server_takes_the_backup_after_one_that_the_location_rejects() {
+    run_cluster(1, async |cluster| {
+        let (objects, faults) = (cluster.backup_bucket.objects.clone(), FaultConfig::default());
+        let backend = Arc::new(FaultyStore::new(cluster.runtime.clone(), objects, faults));
+        cluster.substitute_location(0, backend.clone()).await;
+        backend.set_config(FaultConfig { rejection_probability: 1.0, ..Default::default() });
+        set_keep(cluster, 1, Some(1)).await.unwrap();
+        cluster.sleep(70.0).await;
+        cluster.nodes.insert(0, cluster.start_node(1).await);
+        cluster.sleep(240.0).await;
+        assert_eq!(cluster.list_backup_ids().await, [1]);
+    });
+}
+
+#[test]
+fn lost_schedule_is_an_error_and_keeps_its_alert_until_it_is_set_again() {
+    run_cluster(1, async |cluster| {
+        set_keep(cluster, 1, Some(1)).await.unwrap();
+        cluster.objects.delete(&["cluster/backup-schedule".to_owned()]).await.unwrap();
+        cluster.sleep(130.0).await;
+        assert_eq!(cluster.nodes[0].server.get_statistics().backups.interval_seconds, 21_600);
+        cluster.kill_node(0);
+        cluster.nodes[0] = cluster.start_node(0).await;
+        cluster.back_up_all().await;
+        let get = async |server: Server| server.backups.context.get_schedule().await;
+        assert_eq!(cluster.nodes[0].call(get).await.unwrap_err().code, ErrorCode::DataLoss);
+        set_keep(cluster, 2, Some(2)).await.unwrap();
+        assert!(cluster.nodes[0].call(get).await.is_ok());
     });
 }
