@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use snapdisk_block::Completion;
-use snapdisk_format::manifest::HandoverSource;
+use snapdisk_format::manifest::{HandoverSource, Incarnation};
 use snapdisk_protocol::gateway::Export;
 use snapdisk_runtime::Runtime;
 
@@ -22,6 +22,8 @@ pub(crate) struct Context<C> {
     pub export: Export,
     /// Another process has started the attachment.
     pub is_resumed: bool,
+    /// The server of the latest link.
+    pub last_owner: Mutex<Incarnation>,
     /// `None` for a volume.
     pub hold: Option<HoldState>,
     pub device: Arc<QueuedDevice<C>>,

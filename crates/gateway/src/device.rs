@@ -341,11 +341,16 @@ impl<C: Completion> QueuedDevice<C> {
     }
 
     /// Fails the remaining requests, and all later ones.
+    pub fn fail_requests(&self) {
+        self.start_failing_requests(RequestQueue::fail);
+    }
+
+    /// Like [`Self::fail_requests`], and reports `outcome`, after which the process may exit.
     pub fn end_attachment(&self, outcome: Result<(), GatewayError>) {
         if outcome.is_err() {
             self.runtime.mark_coverage("gateway_failed");
         }
-        self.start_failing_requests(RequestQueue::fail);
+        self.fail_requests();
         self.status.update(|status| status.outcome = Some(outcome));
     }
 }

@@ -100,6 +100,7 @@ impl<C: Completion + Send + 'static> Gateway<C> {
                 checksum_seed,
                 servers: Vec::new(),
                 cluster_log: None,
+                last_owner: None,
                 confirmed_hold: None,
                 handover_source: attached.source.map(|attachment| HandoverSource {
                     attachment,
@@ -135,6 +136,7 @@ impl<C: Completion + Send + 'static> Gateway<C> {
             cluster,
             export,
             is_resumed,
+            last_owner: Mutex::new(owner.clone()),
             hold,
             device,
             handover_source,
@@ -178,6 +180,7 @@ impl<C: Completion + Send + 'static> Gateway<C> {
             device_write_arrival: arrival.map(|it| it.0),
             servers,
             cluster_log,
+            last_owner: Some(self.context.last_owner.lock().clone()),
             confirmed_hold,
             handover_source,
             ..self.initial_state.clone()

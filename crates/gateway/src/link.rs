@@ -68,6 +68,7 @@ async fn try_run_link(
         Some(link) => link,
         None => open_link(context, owner, &call).await?,
     };
+    context.last_owner.lock().clone_from(owner);
     let replayed_write_count = context.device.start_link(&opened)?;
     if replayed_write_count > 0 {
         context.runtime.mark_coverage("gateway_replay");

@@ -29,6 +29,9 @@ pub struct ResumeState {
     pub(crate) checksum_seed: u64,
     pub servers: Vec<String>,
     pub(crate) cluster_log: Option<LogId>,
+    /// The server of the last link. In a store outage, no other one can answer.
+    #[serde(default)]
+    pub(crate) last_owner: Option<Incarnation>,
     /// Keeps a snapshot that is deleted before the next process has stored its own hold.
     #[serde(default)]
     pub(crate) confirmed_hold: Option<AttachmentId>,
@@ -74,6 +77,7 @@ impl ResumeState {
             checksum_seed: 0,
             servers: resolved.servers,
             cluster_log: None,
+            last_owner: None,
             confirmed_hold: None,
             handover_source: None,
             device_write_arrival: None,
@@ -137,7 +141,11 @@ impl ResumeState {
         cluster: &Cluster,
     ) -> Result<Incarnation, GatewayError> {
         cluster.set_cluster_log(self.cluster_log);
-        Ok(cluster.call_any_server(&cluster.list_servers(None), &Call::Locate(self.export)).await?)
+        let servers = cluster.list_servers_from(self.last_owner.as_ref().map(|it| &*it.address));
+        Ok(match &self.last_owner {
+            Some(last_owner) => cluster.locate_owner(&servers, self.export, last_owner).await?,
+            None => cluster.call_any_server(&servers, &Call::Locate(self.export)).await?,
+        })
     }
 
     pub(crate) fn update_config(&self, config: &mut GatewayConfig) {

@@ -34,10 +34,13 @@ pub(crate) async fn supervise_links(
         () = wait_for_snapshot_detach(&context) => Ok(()),
     };
     if let Some(hold) = &context.hold {
+        context.device.fail_requests();
         let release = async {
             match outcome {
-                Ok(()) => hold.release_all_holds(&context.cluster, &context.config).await,
-                Err(_) => hold.discard_refused_hold(&context.cluster, &context.config).await,
+                Err(GatewayError::AttachmentEnded) => {
+                    hold.discard_refused_hold(&context.cluster, &context.config).await
+                }
+                _ => hold.release_all_holds(&context.cluster, &context.config).await,
             }
         };
         if context.runtime.timeout(HOLD_RELEASE_TIMEOUT, release).await.is_err() {

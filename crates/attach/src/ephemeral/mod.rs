@@ -7,6 +7,7 @@ mod overlay;
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use snapdisk_block::{BlockDevice, Completion, Output, Query, QueryKind, WriteKind};
 use snapdisk_gateway::{Gateway, GatewayError, QueuedDevice};
@@ -16,6 +17,9 @@ use snapdisk_runtime::{Disk, Runtime, Task};
 use self::overlay::{Overlay, OverlayError};
 use crate::client_reply::ClientReply;
 
+/// Covers the release of a hold, but not reads of the snapshot that wait for an outage.
+const FAILED_DETACH_TIMEOUT: Duration = Duration::from_secs(4);
+
 /// Returns a writable device above `snapshot`, and the task that executes its requests.
 pub(crate) fn start_ephemeral_device(
     runtime: &Runtime,
@@ -24,12 +28,17 @@ pub(crate) fn start_ephemeral_device(
 ) -> (Arc<QueuedDevice<ClientReply>>, Task<()>) {
     let device = Arc::new(QueuedDevice::new(runtime.clone(), snapshot.get_config(), false));
     device.set_size_bytes(snapshot.get_device().get_info().size_bytes);
-    let executor =
-        runtime.spawn(run_executor(device.clone(), snapshot, Overlay::new(overlay_file)));
+    let executor = runtime.spawn(run_executor(
+        runtime.clone(),
+        device.clone(),
+        snapshot,
+        Overlay::new(overlay_file),
+    ));
     (device, executor)
 }
 
 async fn run_executor(
+    runtime: Runtime,
     device: Arc<QueuedDevice<ClientReply>>,
     gateway: Arc<Gateway<ClientReply>>,
     overlay: Overlay,
@@ -46,6 +55,11 @@ async fn run_executor(
         () = device.wait_for_stall() => Err(gateway.create_stall_error()),
         result = detach => result,
     };
+    if outcome.is_err() {
+        device.fail_requests();
+        // It releases the snapshot's hold, and must not replace the error.
+        runtime.timeout(FAILED_DETACH_TIMEOUT, snapshot.detach()).await.ok();
+    }
     device.end_attachment(outcome);
 }
 

@@ -10,7 +10,7 @@ mod interrupted_attach;
 mod long_outage;
 mod lost_log_state;
 mod sector_size;
-mod shared_memory;
+pub mod shared_memory;
 mod snapshot_holds;
 pub mod snapshot_leases;
 mod stalls;

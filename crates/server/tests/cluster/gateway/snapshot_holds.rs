@@ -5,6 +5,7 @@ use snapdisk_format::manifest::Schedule;
 use snapdisk_format::snapshot_hold::SnapshotHold;
 use snapdisk_protocol::gateway::{Call, OpenedSnapshot};
 use snapdisk_server::ServerConfig;
+use snapdisk_sim_runtime::DiskFaults;
 use snapdisk_store::{PutCondition, StoreBackend};
 
 use super::snapshot_leases::send_gateway_call;
@@ -152,6 +153,42 @@ fn refused_gateway_deletes_its_hold() {
         assert_eq!(error, Some(snapdisk_attach::GatewayError::AttachmentEnded));
         assert_eq!(count_objects(cluster, "/holds/") + count_objects(cluster, "/leases/"), 0);
     });
+}
+
+#[test]
+fn failed_gateway_releases_its_hold() {
+    for is_overlay_full in [false, true] {
+        run_cluster(1, async |cluster| {
+            cluster.create_volume("v0").await;
+            cluster.write_block("v0", 0, 1).await;
+            create_snapshot(cluster, "a").await;
+            let network = cluster.network.get_host_network(GATEWAY_HOST);
+            let mut config =
+                GatewayConfig::new("v0@a", vec![cluster.nodes[0].name.clone()], GATEWAY_HOST);
+            config.stall_timeout = Duration::from_secs(5);
+            let mut gateway =
+                NbdGateway::attach(cluster.runtime.clone(), network, config).await.unwrap();
+            if is_overlay_full {
+                let overlay_file = SimulatedDisk::new(&cluster.simulation);
+                overlay_file.set_faults(DiskFaults { is_full: true, ..Default::default() });
+                gateway = gateway.into_ephemeral(overlay_file);
+            }
+            let _task = serve_socket(cluster, &gateway);
+            let transmission = open_socket(cluster, &gateway.get_export_name()).await.unwrap();
+            let client = Client::start(&cluster.runtime, transmission);
+            assert_eq!(count_objects(cluster, "/holds/"), 1);
+            if is_overlay_full {
+                drop(client.write(0, create_block(2)).await);
+            } else {
+                set_gateway_blocked(cluster, true);
+                client.read(0, BLOCK_BYTES).await.unwrap_err();
+                cluster.network.reset_connections(GATEWAY_HOST, &cluster.nodes[0].name);
+                set_gateway_blocked(cluster, false);
+            }
+            gateway.wait_until_failed().await;
+            assert_eq!(count_objects(cluster, "/holds/"), 0);
+        });
+    }
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! Store outages that coincide with large writes, a full write buffer, moves and reconnections.
 
-use snapdisk_attach::{GatewayConfig, NbdGateway};
+use snapdisk_attach::{GatewayConfig, NbdGateway, StartMode};
 use snapdisk_store::Operation;
 
 use super::*;
+use crate::gateway::shared_memory::TestMemory;
 
 /// Exceeds the lease, whose expiry reveals an outage.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -215,6 +216,31 @@ fn gateway_that_has_missed_its_owner_in_an_outage_tries_it_again() {
         cluster.network.set_redirect("gateway", "server-0", None);
         cluster.sleep(1.5).await;
         commit_without_stall(cluster, &client, 0, create_content(110)).await;
+    });
+}
+
+#[test]
+fn gateway_is_resumed_in_an_outage_although_its_servers_omit_the_owner() {
+    run_seed(0, 17, 0, use_separate_domains, async |cluster| {
+        let client = connect_volume(cluster).await;
+        commit_blocks(cluster, &client, 0..100).await;
+        drop(client);
+        cluster.sleep(1.0).await;
+        let start_gateway = |mode| {
+            let config = GatewayConfig::new(VOLUME, vec!["server-1".into()], "gateway");
+            let network = cluster.network.get_host_network("gateway");
+            NbdGateway::start(cluster.runtime.clone(), network, config, mode)
+        };
+        let memory = Box::<TestMemory>::default();
+        let gateway = start_gateway(StartMode::Resumable(memory.clone())).await.unwrap();
+        cluster.sleep(5.0).await;
+        let mut state = gateway.get_resume_state();
+        state.servers.retain(|address| address != "server-0");
+        set_store_unavailable(cluster, true);
+        cluster.sleep(5.0).await;
+        drop(gateway);
+        let resume = start_gateway(StartMode::Resume(state, memory));
+        cluster.runtime.timeout(STALL_TIMEOUT, resume).await.expect("the resume stalled").unwrap();
     });
 }
 
