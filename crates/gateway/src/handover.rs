@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use snapdisk_block::Completion;
-use snapdisk_format::manifest::Incarnation;
+use snapdisk_format::manifest::{CleanEnds, Incarnation};
 use snapdisk_protocol::gateway::{
     Call, Export, HandoverRequest, HandoverTrigger, Refusal, Resolved,
 };
@@ -95,8 +95,23 @@ async fn find_completed_handover(
     context: &Context<impl Completion>,
     owner: &mut Incarnation,
 ) -> bool {
-    let lookup = take_over_attachment(context, owner, HandoverTrigger::Lookup);
-    context.runtime.timeout(DRAINED_LOOKUP_TIMEOUT, lookup).await == Ok(Ok(()))
+    let lookup = async {
+        // A server of format version 4 ignores the trigger, and would displace a running source.
+        let source = context.get_handover_source()?.attachment;
+        let clean_ends = read_clean_ends(context).await?;
+        let detach = clean_ends.last_detach.filter(|end| end.attachment == source);
+        detach.or(clean_ends.find_handover(source))?;
+        take_over_attachment(context, owner, HandoverTrigger::Lookup).await.ok()
+    };
+    context.runtime.timeout(DRAINED_LOOKUP_TIMEOUT, lookup).await == Ok(Some(()))
+}
+
+/// Returns `None` if the servers refuse the call, as after the volume's deletion. It sets no timeout.
+async fn read_clean_ends(context: &Context<impl Completion>) -> Option<CleanEnds> {
+    let Context { cluster, config, .. } = context;
+    let call = Call::Resolve { target: config.target.clone() };
+    let result = cluster.call_any_server::<Resolved>(&cluster.list_servers(None), &call).await;
+    result.ok().map(|resolved| resolved.clean_ends)
 }
 
 /// Updates `owner` once this gateway has the attachment. It sets no timeout.
@@ -134,24 +149,21 @@ async fn take_over_attachment(
 pub(crate) async fn classify_attachment_end(
     context: &Context<impl Completion>,
 ) -> Result<(), GatewayError> {
-    let Context { runtime, cluster, config, device, .. } = context;
+    let Context { runtime, device, .. } = context;
     let mut error = GatewayError::AttachmentEnded;
     if let Export::Volume { attachment, .. } = context.export
         && !device.is_detach_confirmed()
     {
-        let (servers, call) =
-            (cluster.list_servers(None), Call::Resolve { target: config.target.clone() });
-        let lookup = cluster.call_any_server::<Resolved>(&servers, &call);
         let wait_for_drained_timeout = async {
             device.wait_until_drained().await;
             runtime.sleep(DRAINED_LOOKUP_TIMEOUT).await;
         };
-        let resolved = tokio::select! {
+        let clean_ends = tokio::select! {
             biased;
-            result = lookup => result.ok(),
+            clean_ends = read_clean_ends(context) => clean_ends,
             () = wait_for_drained_timeout => None,
         };
-        if let Some(Resolved { clean_ends, .. }) = resolved {
+        if let Some(clean_ends) = clean_ends {
             if let Some(end) = clean_ends.last_detach.filter(|end| end.attachment == attachment) {
                 device.confirm_recorded_detach(end);
             }

@@ -294,6 +294,33 @@ async fn previous_release_can_be_the_source_but_not_a_server() {
 }
 
 #[tokio::test]
+async fn migrations_are_cancelled_and_completed_on_a_server_of_format_4() {
+    let mut cluster = Cluster::start(0).await;
+    cluster.add_server_of_release(Some("snapdisk-format-4")).await;
+    cluster.create_volume(VOLUME, 1 << 30).await;
+    let mut source = attach_volume(&cluster, "work --socket source").await;
+    let mut cancelled = attach_volume(&cluster, "work --socket cancelled --incoming").await;
+    let client = cancelled.connect_client().await;
+    cluster.servers[0].process.pause();
+    let write = client.write(0, vec![9; SECTOR_BYTES].into());
+    tokio::time::timeout(Duration::from_secs(1), write).await.unwrap_err();
+    drop(client);
+    wait_until("the write is dropped", async || {
+        cancelled.process.read_stderr().contains("before the handover")
+    })
+    .await;
+    cluster.servers[0].process.resume();
+    assert!(cancelled.process.terminate().await.success());
+    write_chunk(&source.connect_client().await, 0, 1).await;
+
+    let incoming = attach_volume(&cluster, "work --socket incoming --incoming").await;
+    let client = incoming.connect_client().await;
+    write_chunk(&client, 1, 2).await;
+    expect_chunk(&client, 0, 1).await;
+    assert!(source.process.wait_for_exit().await.success());
+}
+
+#[tokio::test]
 async fn detach_that_a_resume_completes_keeps_the_export_name() {
     let cluster = start_cluster(1, "").await;
     let mut first = attach_volume(&cluster, "work --socket s").await;
