@@ -22,6 +22,11 @@ A registration must therefore be writable in a full `--state-dir`, where the age
 **Tests.** `delete_fails_after_a_restart_if_its_writes_were_lost`, `restart_completes_a_delete_whose_answer_was_lost`, `restart_forgets_an_attachment_that_was_handed_over`
 and `full_state_directory_does_not_prevent_a_detach_after_a_restart`.
 
+## A `DELETE` beside a `PUT`
+
+By reading, a `PUT` could replace a failed attachment before a waiting `DELETE` had woken. That call would find its attachment gone from the table, take it for one that had never been
+ready, and return 204. It now asks the attachment itself. A test with a `DELETE` before and after a waiting `PUT` did not show this in 7 runs, since both woke before the `PUT`.
+
 ## A reload directly after another
 
 It reported 4 of the agent's 7 attachments, or was refused. The agent had confirmed the first reload before its threads had bound their control sockets, by which `reload` identifies their process.

@@ -62,8 +62,8 @@ pub struct Agent {
 enum SlotSelection {
     Matching(Arc<Slot>),
     Detaching(Arc<Slot>),
-    /// See [`slot::SlotStatus::is_interrupted_start`].
-    Interrupted(Arc<Slot>),
+    /// Whether it matches is unknown until it runs or has ended.
+    Starting(Arc<Slot>),
     /// None can start until the reload has ended.
     Reloading,
 }
@@ -128,8 +128,8 @@ impl Agent {
                     SlotSelection::Matching(slot) => return slot.wait_until_ready().await,
                     SlotSelection::Detaching(slot) => drop(slot.wait_until_ended().await),
                     SlotSelection::Reloading => self.is_reloading.wait_until(|it| !it).await,
-                    SlotSelection::Interrupted(slot) => {
-                        slot.status.wait_until(|status| !status.is_interrupted_start()).await;
+                    SlotSelection::Starting(slot) => {
+                        slot.status.wait_until(|status| !status.is_starting()).await;
                     }
                 }
             }
@@ -162,8 +162,9 @@ impl Agent {
         }
         let result = timeout(self.config.call_timeout, slot.wait_until_ended()).await;
         match result.map_err(|_| self.create_timeout_error(name))? {
-            // An attachment that has failed before it was ready has left the table, and had no writes.
-            Err(_) if !self.has_slot(&slot) => Ok(()),
+            Err(_) if !slot.has_been_ready() => Ok(()),
+            // A `PUT` or another forced `DELETE` has replaced or removed it.
+            Err(_) if is_forced && !self.has_slot(&slot) => Ok(()),
             Err(_) if is_forced => self.discard_attachment(slot).await,
             Err(cause) => Err(ApiError::new(
                 ErrorCode::FailedPrecondition,
@@ -181,7 +182,7 @@ impl Agent {
         self.is_stopping.store(true, Ordering::Relaxed);
         let detach = async |slot: Arc<Slot>| {
             slot.start_detach();
-            let error = slot.wait_until_ended().await.err().filter(|_| self.has_slot(&slot))?;
+            let error = slot.wait_until_ended().await.err().filter(|_| slot.has_been_ready())?;
             Some((slot.status.lock().registration.name.clone(), error.into()))
         };
         let failures = join_all(self.list_slots().into_iter().map(detach)).await;
@@ -249,9 +250,13 @@ impl Agent {
                 report.clone_from(&existing.report);
             } else if existing.is_detaching {
                 return Ok(SlotSelection::Detaching(slot.clone()));
-            } else if status.is_interrupted_start() {
-                return Ok(SlotSelection::Interrupted(slot.clone()));
-            } else if existing.request.is_equivalent(request) {
+            } else if status.is_interrupted_start()
+                || (status.is_starting() && existing.request.has_other_start(request))
+            {
+                return Ok(SlotSelection::Starting(slot.clone()));
+            } else if existing.request.is_equivalent(request)
+                && (request.incoming || !status.is_incoming())
+            {
                 return Ok(SlotSelection::Matching(slot.clone()));
             } else {
                 let body = serde_json::json!(existing.request);

@@ -32,6 +32,11 @@ impl AttachmentRequest {
         *self == Self { force: self.force, incoming: self.incoming, ..other.clone() }
     }
 
+    /// Reports whether they differ only in how they treat the volume's current attachment.
+    pub(super) fn has_other_start(&self, other: &Self) -> bool {
+        self != other && self.is_equivalent(other)
+    }
+
     pub(super) fn to_attach_options(
         &self,
         defaults: AttachOptions,

@@ -54,6 +54,15 @@ pub(super) struct SlotStatus {
 }
 
 impl SlotStatus {
+    pub fn is_starting(&self) -> bool {
+        matches!(self.phase, Phase::Attaching | Phase::Resuming { .. })
+    }
+
+    /// True while it runs beside the attachment of another gateway, which its first write would end.
+    pub fn is_incoming(&self) -> bool {
+        matches!(&self.phase, Phase::Running(it) if it.get_resume_state().handover_source.is_some())
+    }
+
     /// True while a restart resumes or ends the attach of a `PUT` that has had no answer.
     pub fn is_interrupted_start(&self) -> bool {
         matches!(self.phase, Phase::Resuming { .. }) && self.registration.report.is_none()
@@ -136,6 +145,11 @@ impl Slot {
             state = AttachmentState::Detaching;
         }
         AttachmentInfo { name, state, request, report, statistics, error }
+    }
+
+    /// An attachment that has failed before it was ready has had no writes.
+    pub fn has_been_ready(&self) -> bool {
+        self.status.lock().registration.report.is_some()
     }
 
     /// Has no effect on an attachment that is detaching or has ended.

@@ -158,6 +158,23 @@ async fn attachment_is_handed_over_to_the_agent_and_back() {
 }
 
 #[tokio::test]
+async fn put_without_incoming_joins_an_incoming_attachment_only_after_its_handover() {
+    let cluster = start_cluster(1, "").await;
+    let _source = attach_volume(&cluster, "work --socket s").await;
+    let agent = Agent::start(&cluster, &[]).await;
+    let put_with_field = async |field: &str| {
+        let body = json!({ "socket": agent.directory.join("work"), field: true }).to_string();
+        agent.send_request(Method::PUT, "/work", &body).await
+    };
+    let (status, report) = put_with_field("incoming").await;
+    assert_eq!(status, StatusCode::OK, "{report}");
+    expect_error(agent.put_socket("work").await, "already_exists", "incoming");
+    expect_error(put_with_field("force").await, "already_exists", "incoming");
+    write_chunk(&connect_to_report(&report).await, 0, 1).await;
+    assert_eq!(agent.put_socket("work").await, (StatusCode::OK, report));
+}
+
+#[tokio::test]
 async fn invalid_requests_have_typed_errors_and_leave_no_attachment() {
     let cluster = start_cluster(1, "").await;
     for name in ["held", "other"] {
