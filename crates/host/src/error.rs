@@ -90,6 +90,8 @@ pub enum HostError {
     NotResumable,
     #[error("the cluster or its store did not answer within {0:?}")]
     ProbeTimeout(Duration),
+    #[error("a client's request did not complete within {0:?}")]
+    StalledRequest(Duration),
     #[error("no server accepts --credentials: {0}")]
     CredentialsRejected(GatewayError),
     #[error(

@@ -15,6 +15,7 @@ use snapdisk_format::manifest::SectorSize;
 use snapdisk_runtime::{PeerCloseProbe, Task};
 use tokio::sync::{Mutex, oneshot};
 use tokio::task::JoinHandle;
+use tokio::time::timeout_at;
 
 use super::device_path::DevicePath;
 use super::error::{DeviceError, describe_error};
@@ -22,7 +23,7 @@ use super::netlink::{ConnectParameters, NbdNetlink};
 use super::request_load::{RequestLoad, is_resize_blocking};
 use super::scheduler::open_active_scheduler;
 use super::sector_size::get_device_size_bytes;
-use super::socket::{RequestTracker, create_connection, enlarge_send_buffer};
+use super::socket::{RequestTracker, STOP_TIMEOUT, create_connection, enlarge_send_buffer};
 use crate::nbd_gateway::NbdGateway;
 use crate::transmission::ConnectionEnd;
 
@@ -375,26 +376,35 @@ impl DeviceConnection {
             if self.tracker.drain_until_disconnect(&self.socket) || !identity.is_configured() {
                 return Ok(());
             }
-            let DeviceIdentity { path, backend_identifier, .. } = identity.clone();
+            let path = identity.path;
             if self.open_at.elapsed() > get_max_reconnect_delay(reconnect_timeout)
                 && !gateway.get_export_info().is_read_only()
             {
                 return Err(DeviceError::ReconnectTimeout(path));
             }
             tracing::warn!(%path, "the device's connection ended without DISC; replacing it");
-            let (kernel_socket, connection) = Self::create(gateway)?;
-            let netlink = driver.netlink.clone();
-            *self = Self { probe: self.probe.clone(), ..connection };
-            self.reconnection = Some(tokio::task::spawn_blocking(move || {
-                std::thread::sleep(RECONNECT_DELAY);
-                netlink.reconfigure(
-                    path.index,
-                    &backend_identifier,
-                    reconnect_timeout,
-                    Some(kernel_socket.as_fd()),
-                )
-            }));
+            self.start_reconnection(driver, identity, gateway, reconnect_timeout)?;
         }
+    }
+
+    /// The current socket must be closed. The driver sends its unanswered requests again.
+    fn start_reconnection(
+        &mut self,
+        driver: &Driver,
+        identity: &DeviceIdentity,
+        gateway: &NbdGateway,
+        reconnect_timeout: Duration,
+    ) -> Result<(), DeviceError> {
+        let DeviceIdentity { path, backend_identifier, .. } = identity.clone();
+        let (kernel_socket, connection) = Self::create(gateway)?;
+        let netlink = driver.netlink.clone();
+        *self = Self { probe: self.probe.clone(), ..connection };
+        self.reconnection = Some(tokio::task::spawn_blocking(move || {
+            std::thread::sleep(RECONNECT_DELAY);
+            let socket = Some(kernel_socket.as_fd());
+            netlink.reconfigure(path.index, &backend_identifier, reconnect_timeout, socket)
+        }));
+        Ok(())
     }
 }
 
@@ -430,20 +440,29 @@ impl Device {
     }
 
     /// Answers the requests that have been read, and passes the socket to `replace_program`. If
-    /// that returns, this process continues to serve the device.
+    /// that returns, this process continues to serve the device. So it does, with the result `None`, if
+    /// a request does not complete within [`STOP_TIMEOUT`].
     pub async fn transfer_socket<T>(
         &mut self,
         gateway: &NbdGateway,
         replace_program: impl FnOnce(BorrowedFd<'_>) -> T,
-    ) -> Result<T, DeviceError> {
+    ) -> Result<Option<T>, DeviceError> {
         let socket =
             self.connection.socket.try_clone().map_err(describe_error("duplicating a socket"))?;
         drop(self.resize_lock.lock().await);
         self.connection.stop_guard.take();
-        OptionFuture::from(self.connection.task.as_mut()).await;
+        let deadline = tokio::time::Instant::now() + STOP_TIMEOUT;
+        let stop = timeout_at(deadline, OptionFuture::from(self.connection.task.as_mut())).await;
         self.connection.task = None;
-        gateway.wait_until_resumable().await;
-        let output = replace_program(socket.as_fd());
+        if stop.is_err() && !(self.connection.is_closed)() {
+            // The ended input cannot be continued while its task owes replies.
+            socket.shutdown(Shutdown::Both).map_err(describe_error("shutting down a socket"))?;
+            let Self { driver, identity, connection, reconnect_timeout, .. } = self;
+            connection.start_reconnection(driver, identity, gateway, *reconnect_timeout)?;
+            return Ok(None);
+        }
+        let is_resumable = timeout_at(deadline, gateway.wait_until_resumable()).await.is_ok();
+        let output = (stop.is_ok() && is_resumable).then(|| replace_program(socket.as_fd()));
         let (probe, open_at) = (self.connection.probe.clone(), self.connection.open_at);
         self.connection =
             DeviceConnection { probe, open_at, ..DeviceConnection::start(gateway, socket)? };

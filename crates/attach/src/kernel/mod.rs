@@ -35,7 +35,7 @@ pub use mapped_file::MappedFile;
 pub use operation::run_device_operation;
 pub use sector_size::{SectorEvidence, inspect_content, select_sector_size};
 pub use snapdisk_format::manifest::SectorSize;
-pub use socket::is_peer_closed;
+pub use socket::{STOP_TIMEOUT, is_peer_closed};
 pub use socket_clients::SocketClients;
 
 /// Keeps the process from waiting, in memory reclaim, for writeback to the device that it serves.

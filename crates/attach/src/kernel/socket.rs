@@ -6,6 +6,7 @@ use std::os::unix::net::UnixStream;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -17,6 +18,8 @@ use tokio::sync::oneshot;
 
 use super::socket_io::{SocketReader, SocketWriter};
 
+/// Limits how long one request stops the others during a reload. It covers a failover.
+pub const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 const HEADER_BYTES: usize = Request::HEADER_BYTES;
 /// Holds a large request or reply, so that its sender need not wait for each part to be read.
 const SEND_BUFFER_BYTES: usize = 1 << 20;

@@ -15,7 +15,7 @@ use snapdisk_runtime::system::{create_runtime, create_unread_bytes_probe};
 use tokio::net::UnixListener;
 use tokio::sync::oneshot;
 
-use super::socket::{RequestTracker, create_connection, is_peer_closed};
+use super::socket::{RequestTracker, STOP_TIMEOUT, create_connection, is_peer_closed};
 use crate::abandoned_writes::{AbandonedWriteFilter, WriteGuard};
 use crate::listener::{MAX_CLIENT_COUNT, Negotiation, SocketServer};
 use crate::nbd_gateway::NbdGateway;
@@ -23,8 +23,6 @@ use crate::transmission::ConnectionEnd;
 
 const HANDSHAKE_GRACE_PERIOD: Duration = Duration::from_secs(1);
 const HANDSHAKE_POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// Limits how long a client that reads no replies stalls the others. It covers a failover.
-const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 const START_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 pub struct SocketClients {
@@ -114,6 +112,7 @@ impl SocketClients {
             while self.clients.iter().any(|client| client.task.is_some()) {
                 self.wait_for_task().await;
             }
+            gateway.wait_until_resumable().await;
         };
         runtime.timeout(STOP_TIMEOUT, filter.sample_sockets_during(wait_for_tasks)).await.map_err(
             |_| {
@@ -122,7 +121,6 @@ impl SocketClients {
                 ))
             },
         )?;
-        filter.sample_sockets_during(gateway.wait_until_resumable()).await;
         let connections = self.clients.iter().filter_map(|client| {
             let mut negotiation = client.negotiation.get()?.clone();
             negotiation.guard = Some(client.write_guard.export_state());

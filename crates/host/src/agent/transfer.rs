@@ -4,11 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::{join_all, select_ok};
+use futures::future::{join_all, ready};
+use futures::{StreamExt, stream};
 use rustix::process::{Resource, getrlimit};
-use snapdisk_attach::NbdGateway;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Agent;
 use super::slot::{Phase, Slot, SlotStatus, Transfer};
@@ -19,8 +18,7 @@ use crate::supervisor::Inheritance;
 /// Bounds the time for which a request of one attachment pauses the others. It exceeds the grace
 /// period of a client's handshake.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
-/// The count of the volumes that are probed for an outage of the cluster.
-const PROBED_VOLUME_COUNT: usize = 4;
+const MAX_CONCURRENT_PROBE_COUNT: usize = 128;
 /// Bounds the time for which a reload waits for the attaches that have begun. No client is paused yet.
 const ATTACH_TIMEOUT: Duration = Duration::from_secs(2);
 /// What the reload of an attachment needs beyond its own descriptors: the duplicate of its socket, a
@@ -75,6 +73,8 @@ impl Agent {
     /// A stalled kernel device is left out, since the driver resends its requests as after a crash.
     /// A stalled socket fails the call, since its clients would lose their connections.
     pub(crate) async fn stop_clients(&self) -> Result<StoppedClients<'_>> {
+        // The probes need descriptors too.
+        check_free_descriptors(self.list_slots().len())?;
         self.probe_cluster().await?;
         let stopped = StoppedClients::new(self);
         let attaches = stopped
@@ -102,31 +102,34 @@ impl Agent {
         Ok(stopped)
     }
 
-    /// The next program would stall in an outage that this one may survive without a stall, and it
-    /// could not open a snapshot that has been deleted.
+    /// The next program would stall in an outage that this one may survive without a stall. Nor could it
+    /// open a snapshot that has been deleted, or a volume that renewed credentials do not cover.
     async fn probe_cluster(&self) -> Result<()> {
-        let find_gateway = |slot: &Arc<Slot>| match &*slot.status.lock() {
-            status @ SlotStatus { phase: Phase::Running(gateway), .. } if !is_stalled(status) => {
-                Some(gateway.clone())
-            }
-            _ => None,
+        let deadline = Instant::now() + PROBE_TIMEOUT;
+        let probe_slot = async |slot: Arc<Slot>| {
+            let gateway = match &*slot.status.lock() {
+                status @ SlotStatus { phase: Phase::Running(gateway), .. }
+                    if has_clients(status) && !is_stalled(status) =>
+                {
+                    gateway.clone()
+                }
+                _ => return None,
+            };
+            let error = tokio::select! {
+                biased;
+                // An attachment that ends is not resumed.
+                () = slot.status.wait_until(|status| !has_clients(status)) => return None,
+                _ = gateway.wait_until_failed() => return None,
+                result = timeout_at(deadline, gateway.probe_cluster()) => match result {
+                    Ok(result) => result.err()?.into(),
+                    Err(_) => HostError::ProbeTimeout(PROBE_TIMEOUT),
+                },
+            };
+            Some((gateway.get_config().target.clone(), error))
         };
-        let gateways = self.list_slots().into_iter().filter_map(|slot| find_gateway(&slot));
-        let (snapshots, volumes): (Vec<_>, Vec<_>) =
-            gateways.partition(|it| it.get_export_info().is_read_only());
-        let probe_gateway = async |gateway: &NbdGateway| {
-            let result = timeout(PROBE_TIMEOUT, gateway.probe_cluster()).await;
-            let result = result.map_err(|_| HostError::ProbeTimeout(PROBE_TIMEOUT));
-            let name = gateway.get_config().target.clone();
-            result.and_then(|it| Ok(it?)).map_err(|error| (name, error))
-        };
-        let mut results = join_all(snapshots.iter().map(probe_gateway)).await;
-        if !volumes.is_empty() {
-            let probes = volumes.iter().take(PROBED_VOLUME_COUNT);
-            let result = select_ok(probes.map(|it| probe_gateway(it).boxed_local())).await;
-            results.push(result.map(drop));
-        }
-        HostError::check_batch("resume", results.into_iter().filter_map(Result::err).collect())
+        let probes = stream::iter(self.list_slots()).map(probe_slot);
+        let failures = probes.buffer_unordered(MAX_CONCURRENT_PROBE_COUNT).filter_map(ready);
+        HostError::check_batch("resume", failures.collect().await)
     }
 }
 

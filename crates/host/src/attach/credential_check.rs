@@ -13,7 +13,7 @@ use crate::error::{HostError, Result};
 use crate::reload::find_process_id;
 use crate::state::{StateDirectory, StateRecord, StateRoot};
 
-/// The attachments of an agent share their credentials, so a few of them suffice for the check.
+/// The attachments of an agent share their credentials. The running agent checks the access to each volume.
 const MAX_PROBE_COUNT: usize = 16;
 
 /// Fails unless a server of this command's running gateway accepts the files of `--credentials`. That

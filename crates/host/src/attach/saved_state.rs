@@ -8,6 +8,7 @@ use std::time::Duration;
 use snapdisk_attach::{NbdGateway, ResumeState};
 use snapdisk_runtime::Task;
 use snapdisk_runtime::system::create_runtime;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::mount_namespace::identify_mount_namespace;
 use super::options::AttachOptions;
@@ -20,6 +21,8 @@ use crate::state::{STATE_VERSION, StateDirectory, StateRecord};
 use crate::supervisor::{Inheritance, Supervisor};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_STATISTICS_AGE: Duration = Duration::from_secs(1);
+const STALL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub struct SavedState {
@@ -163,11 +166,25 @@ impl SavedState {
         }
         supervisor.check_installed_program().await?;
         // The new program would stall in an outage that this one may survive without a stall.
-        let result = tokio::time::timeout(PROBE_TIMEOUT, gateway.probe_cluster()).await;
-        result.map_err(|_| HostError::ProbeTimeout(PROBE_TIMEOUT))??;
+        let (probe, requests) = tokio::join!(
+            timeout(PROBE_TIMEOUT, gateway.probe_cluster()),
+            timeout(PROBE_TIMEOUT, wait_for_earlier_requests(gateway)),
+        );
+        probe.map_err(|_| HostError::ProbeTimeout(PROBE_TIMEOUT))??;
+        requests.map_err(|_| HostError::StalledRequest(PROBE_TIMEOUT))?;
         update_addresses(&self.directory, &mut self.record, gateway);
         self.reload_lock = Some(self.directory.lock_for_reload()?);
         Ok(())
+    }
+}
+
+/// A stalled request would otherwise stop the later ones, which the transfer does not read.
+async fn wait_for_earlier_requests(gateway: &NbdGateway) {
+    let start = Instant::now();
+    // The statistics lag by up to `MAX_STATISTICS_AGE`.
+    let is_earlier = |age: Duration| !age.is_zero() && age + MAX_STATISTICS_AGE > start.elapsed();
+    while is_earlier(gateway.get_statistics().current_stall_duration) {
+        sleep(STALL_POLL_INTERVAL).await;
     }
 }
 

@@ -541,3 +541,24 @@ async fn sigterm_commits_the_cached_writes_of_a_thin_volume() {
     let script = format!("{create_pool}; {open_volume}; cmp -n 1M expected /dev/mapper/thin");
     guest.run_script(&script).await;
 }
+
+#[tokio::test]
+async fn reload_behind_a_stalled_read_fails_and_does_not_block_the_device() {
+    let guest = Guest::boot().await;
+    let mut cluster = start_cluster(1, "").await;
+    cluster.run_cli("volume set work --max-bandwidth 1MiB").await.expect_success();
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    start_stalled_reload(&guest, &mut cluster).await;
+    let script =
+        "timeout 90 sh -c 'until grep \"did not complete\" gateway.log; do sleep 0.2; done'";
+    assert_eq!(guest.try_run_script(script).await.exit_code, 0, "the reload has no timeout");
+    cluster.servers[0].process.resume();
+    cluster.run_cli("volume set work --max-bandwidth 1GiB").await.expect_success();
+    guest
+        .run_script(
+            "echo saved | dd of=/dev/nbd0 bs=4K conv=sync,fsync oflag=direct status=none
+            snapdisk reload; dd if=/dev/nbd0 bs=4K count=1 iflag=direct status=none | grep -a saved",
+        )
+        .await;
+    gateway.terminate().await;
+}

@@ -3,8 +3,8 @@
 use async_trait::async_trait;
 use snapdisk_attach::NbdGateway;
 use snapdisk_attach::kernel::{
-    CommandFactory, Device, DeviceError, DeviceIdentity, Driver, PendingDevice, is_peer_closed,
-    select_sector_size,
+    CommandFactory, Device, DeviceError, DeviceIdentity, Driver, PendingDevice, STOP_TIMEOUT,
+    is_peer_closed, select_sector_size,
 };
 use snapdisk_runtime::Task;
 
@@ -113,7 +113,7 @@ impl Frontend for DeviceFrontend {
         let transfer = self.device.transfer_socket(&self.gateway, |socket| {
             supervisor.replace_program(&saved.create_inheritance(socket))
         });
-        Ok(transfer.await?)
+        Ok(transfer.await?.unwrap_or(HostError::StalledRequest(STOP_TIMEOUT)))
     }
 
     async fn drain_clients(&mut self) -> Result<(), Failure> {

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
+use reqwest::Method;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use serde_json::{Value, json};
 use snapdisk_nbd::Client;
@@ -16,7 +17,7 @@ use tokio::net::UnixStream;
 use super::{Agent, connect_to_report};
 use crate::attach::socket::{attach_volume, expect_chunk, write_chunk};
 use crate::attach::{VOLUME_BYTES, start_cluster};
-use crate::harness::{Cluster, wait_until};
+use crate::harness::{Cluster, ClusterOptions, wait_until};
 
 async fn attach_volumes(cluster: &Cluster, agent: &Agent, count: usize) -> Vec<(String, Client)> {
     let attach = async |index| {
@@ -173,6 +174,28 @@ async fn reload_near_the_descriptor_limit_keeps_all_connections() {
             false => drop(output.expect_success()),
         }
     }
+}
+
+#[tokio::test]
+async fn reload_is_refused_if_renewed_credentials_lack_one_volume() {
+    let options = ClusterOptions { server_count: 1, has_credentials: true, ..Default::default() };
+    let cluster = Cluster::start_with_options(options).await;
+    let issue = "credentials issue host --authority pki/authority --attach-only";
+    cluster.run_cli(&format!("{issue} --output current")).await.expect_success();
+    cluster.run_cli(&format!("{issue} --output renewed --volume v0")).await.expect_success();
+    let agent = Agent::start(&cluster, &["--credentials", "current"]).await;
+    let clients = attach_volumes(&cluster, &agent, 2).await;
+    for entry in fs::read_dir(agent.directory.join("renewed")).unwrap().map(Result::unwrap) {
+        fs::rename(entry.path(), agent.directory.join("current").join(entry.file_name())).unwrap();
+    }
+    cluster.run_cli("snapshot create v1@s").await.expect_success();
+    wait_until("the agent uses the renewed credentials", async || {
+        agent.send_request(Method::DELETE, "/v1@s", "").await;
+        !agent.put_socket("v1@s").await.0.is_success()
+    })
+    .await;
+    cluster.run_cli("reload").await.expect_failure("cannot resume v1");
+    write_chunk(&clients[1].1, 0, 1).await;
 }
 
 fn find_state_directory(agent: &Agent, name: &str) -> PathBuf {

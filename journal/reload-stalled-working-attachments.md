@@ -1,0 +1,27 @@
+# A reload stalled attachments that were working
+
+**Found by** an independent test, by a model.
+
+## A device behind one stalled read
+
+**How it showed.** One uncached read waited for the store, while commits succeeded. A reload passed its probes, stopped reading the device's requests, and waited for that read without a timeout.
+
+**Fix.** Before it stops any client, a reload waits for the requests that were stalled at its start, and is refused after 20 s. Refusing at any stall would fail under a heavy load on a slow store.
+For a request that stalls later, the device's transfer has the timeout that a socket's had. The stopped connection still owes replies and cannot be continued, so the gateway replaces its socket,
+and the driver sends those requests again.
+
+**Limit.** A socket's connection whose request stalls in that last moment stays stopped until the request ends. The socket's other connections continue after 20 s.
+
+**Test.** `reload_behind_a_stalled_read_fails_and_does_not_block_the_device`.
+
+## A volume that renewed credentials lack
+
+**How it showed.** A host's renewed credential omitted one attached volume, whose open link kept working. The agent's reload succeeded, and that attachment stayed `resuming`.
+
+**Cause.** The agent probed four volumes, and one success sufficed. Access, owners and shards differ between volumes.
+
+**Fix.** It probes every attachment that is neither stalled nor ending, 128 at a time.
+
+**Cost.** One read and two calls for each attachment, before any client is paused. An idle volume whose owner does not answer now fails the reload.
+
+**Test.** `reload_is_refused_if_renewed_credentials_lack_one_volume`.
