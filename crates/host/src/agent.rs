@@ -228,7 +228,9 @@ impl Agent {
         name: &str,
         request: &AttachmentRequest,
     ) -> Result<AttachOptions, ApiError> {
-        request.to_attach_options((self.config.create_options)(name.parse()?))
+        let agent = self.get_directory().get_path().file_name().map(|it| it.display().to_string());
+        let defaults = (self.config.create_options)(name.parse()?);
+        request.to_attach_options(AttachOptions { agent, ..defaults })
     }
 
     fn create_slot(&self, registration: Registration, phase: Phase) -> Arc<Slot> {

@@ -157,6 +157,9 @@ pub struct StateRecord {
     /// The value of `--fork-of` in the command that started the attachment.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fork_of: Option<String>,
+    /// The agent that has started the attachment.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub agent: Option<String>,
     /// The values of `--server`, or else of `--api`: another cluster may have the same `target`.
     pub cluster_addresses: Vec<String>,
     pub socket: Option<PathBuf>,

@@ -45,6 +45,8 @@ pub struct AttachOptions {
     pub host: HostIdentity,
     pub records: RecordDirectory,
     pub state: StateRoot,
+    /// Identifies the agent that runs the attachment.
+    pub agent: Option<String>,
 }
 
 impl AttachOptions {

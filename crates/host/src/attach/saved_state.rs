@@ -74,6 +74,7 @@ impl SavedState {
             boot_id: read_boot_id().with_context(|| "cannot read the kernel's boot_id".into())?,
             target: options.target.to_string(),
             fork_of: options.fork_of.as_ref().map(ToString::to_string),
+            agent: options.agent.clone(),
             cluster_addresses: addresses.clone(),
             socket: socket.with_context(|| "cannot use --socket".into())?,
             socket_mount: options.socket.as_deref().map(identify_private_mount),

@@ -19,8 +19,14 @@ const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 pub fn is_same_endpoint(options: &AttachOptions, saved: &StateRecord) -> bool {
     let device = saved.device.as_ref().map(|device| device.get_path());
-    saved.socket.as_deref().map(resolve_socket_path)
-        == options.socket.as_deref().map(resolve_socket_path)
+    // The device of another program may be the source of the migration.
+    let may_be_source = options.is_incoming
+        && options.socket.is_none()
+        && options.device.is_none()
+        && saved.agent != options.agent;
+    !may_be_source
+        && saved.socket.as_deref().map(resolve_socket_path)
+            == options.socket.as_deref().map(resolve_socket_path)
         && saved.socket_mount == options.socket.as_deref().map(identify_private_mount)
         && options.device.zip(device).is_none_or(|(requested, saved)| requested == saved)
 }

@@ -54,6 +54,11 @@ impl VolumeRequest for AttachVolume {
                 let message = format!("the gateway of {} is still connected", dead.holder);
                 return Ok(Err(Refusal::Unavailable(message)));
             };
+            // Like the expiry, it spares a guest that has migrated and not yet written.
+            if volume.is_handover_possible() {
+                let message = format!("an incoming gateway is taking over from {}", dead.holder);
+                return Ok(Err(Refusal::Unavailable(message)));
+            }
             displacement = Displacement::AbsentGateway(absence);
         } else if !is_forced {
             query_absent_connections(node, &cluster.peers, volume).await;

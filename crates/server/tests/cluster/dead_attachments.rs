@@ -95,3 +95,21 @@ fn host_replaces_its_gateway_after_a_power_loss_that_includes_the_owner() {
         attach_volume(cluster, "rebooted", vec![attachment]).await.unwrap();
     });
 }
+
+#[test]
+fn rebooted_source_does_not_replace_an_attachment_that_has_an_incoming_gateway() {
+    run_cluster(1, async |cluster| {
+        cluster.create_volume("work").await;
+        let source = attach_volume(cluster, "source", Vec::new()).await.unwrap();
+        let Export::Volume { attachment, .. } = source.get_export() else { unreachable!() };
+        let config = GatewayConfig::new("work", vec![cluster.nodes[0].name.clone()], "incoming");
+        let config = GatewayConfig { is_incoming: true, ..config };
+        let network = cluster.network.get_host_network("incoming");
+        let incoming = NbdGateway::attach(cluster.runtime.clone(), network, config).await.unwrap();
+        drop(source);
+        let error = attach_volume(cluster, "rebooted", vec![attachment]).await.err();
+        assert!(error.is_some_and(|it| it.to_string().contains("an incoming gateway")));
+        incoming.detach().await.unwrap();
+        attach_volume(cluster, "rebooted", vec![attachment]).await.unwrap();
+    });
+}

@@ -168,6 +168,11 @@ impl Volume {
         self.0.state.read(State::is_gateway_host_connected)
     }
 
+    /// Reports whether a connected incoming gateway could take over without the source.
+    pub fn is_handover_possible(&self) -> bool {
+        self.0.state.read(State::is_handover_possible)
+    }
+
     /// Returns the connections that were open at the last release, and have yet to follow the volume.
     pub fn list_absent_connections(&self) -> Vec<ClientConnection> {
         self.0.state.read(|state| state.connections.list_absent_connections())

@@ -63,6 +63,7 @@ impl GatewayOptions {
             host: HostIdentity::read_current(self.host_id.as_deref()),
             records: inventory.records,
             state: inventory.state,
+            agent: None,
         }
     }
 }

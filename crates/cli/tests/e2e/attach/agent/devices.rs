@@ -162,3 +162,20 @@ async fn host_free_spares_the_device_of_an_agent_with_other_directories() {
     start_agent(&guest, &cluster, "").await;
     guest.run_script("snapdisk host list | grep 'work .*dead'; snapdisk host free work").await;
 }
+
+#[tokio::test]
+async fn incoming_gateway_does_not_resume_the_device_of_a_stopped_agent() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    start_agent(&guest, &cluster, "").await;
+    let device = attach_device(&guest, "work").await;
+    guest
+        .run_script(
+            "kill $(<agent.pid); while [[ -e /proc/$(<agent.pid)/exe ]]; do sleep 0.05; done",
+        )
+        .await;
+    let incoming = GuestGateway::attach_to_cluster(&guest, &cluster, "work --incoming").await;
+    assert_ne!(incoming.device, device);
+    start_agent(&guest, &cluster, "").await;
+    assert_eq!(attach_device(&guest, "work").await, device);
+}
