@@ -214,6 +214,23 @@ mod tests {
         assert_eq!(pool.get_used_bytes(), 64 << 10);
     }
 
+    /// An open bug: see `journal/stalled-attachments-stop-large-requests.md`.
+    #[test]
+    #[should_panic(expected = "stalled accounts have stopped a large request")]
+    fn stalled_large_requests_leave_memory_for_another_large_request() {
+        let pool = MemoryPool::new(LIMIT_BYTES);
+        let accounts = create_accounts(&pool, 1024);
+        let mut charges = Vec::new();
+        for request_bytes in [32 << 20, 1 << 20] {
+            for account in &accounts[..22] {
+                charges.extend(std::iter::from_fn(|| account.try_charge(request_bytes)));
+            }
+        }
+        assert!(accounts[22].try_charge(4096).is_some());
+        let charge = accounts[22].try_charge(2 << 20);
+        assert!(charge.is_some(), "stalled accounts have stopped a large request");
+    }
+
     #[test]
     fn empty_account_admits_one_request_above_its_share() {
         let pool = MemoryPool::new(LIMIT_BYTES);
