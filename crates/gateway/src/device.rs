@@ -325,6 +325,9 @@ impl<C: Completion> QueuedDevice<C> {
             if age_ticks.min(idle_ticks) > tick_limit {
                 return;
             }
+            if self.queue.lock().has_abandoned_query() {
+                self.queue.update(|_| ());
+            }
             // A request may have arrived just before its first tick.
             let age = TICK_INTERVAL.mul_f64(age_ticks.saturating_sub(1) as f64);
             self.statistics.lock().record_request_age(age, TICK_INTERVAL);

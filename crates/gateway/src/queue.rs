@@ -29,6 +29,9 @@ use crate::write_ring::{EMPTY_WRITE_KIND, Record, WriteRing};
 /// The ring releases the memory that it has not needed for this long.
 const RELEASE_INTERVAL_TICKS: Tick = 5;
 
+/// A detach waits this long for queries, whose clients may have gone.
+const DETACH_QUERY_TIMEOUT_TICKS: Tick = 10;
+
 /// Queries overtake earlier writes until they are this far ahead of an equal share of the link.
 const MAX_OVERTAKING_BYTES: usize = 1 << 20;
 /// The share of the link that a shorter request counts as.
@@ -267,7 +270,15 @@ impl<C: Completion> RequestQueue<C> {
 
     /// Returns true if the end of the attachment is expected, and loses nothing.
     pub fn is_drained(&self) -> bool {
-        self.closed_at.is_some() && self.writes.is_empty() && self.queries.is_empty()
+        self.closed_at.is_some()
+            && self.writes.is_empty()
+            && (self.queries.is_empty() || self.has_abandoned_query())
+    }
+
+    /// Reports whether the detach has stopped waiting for a query, which fails at the attachment's end.
+    pub fn has_abandoned_query(&self) -> bool {
+        !self.queries.is_empty()
+            && self.closed_at.is_some_and(|start| self.tick - start >= DETACH_QUERY_TIMEOUT_TICKS)
     }
 
     pub fn is_detach_sent(&self) -> bool {
