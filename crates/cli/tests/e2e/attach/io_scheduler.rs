@@ -165,3 +165,11 @@ async fn attach_raises_only_the_kernels_default_readahead() {
         gateway.terminate().await;
     }
 }
+
+#[tokio::test]
+async fn attach_raises_the_default_readahead_of_linux_6_12() {
+    let guest = Guest::boot_linux_6_12().await;
+    let cluster = start_cluster(1, "").await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    assert_eq!(guest.run_script("cat /sys/block/nbd0/queue/read_ahead_kb").await, "2048\n");
+}
