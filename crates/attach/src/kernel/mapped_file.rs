@@ -6,9 +6,12 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering, compiler_fence};
 use std::{io, ptr};
 
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use snapdisk_gateway::SharedMemory;
+
+/// The free space that stays for other programs. systemd needs 16 MiB in `/run` for a reload.
+const MAX_RESERVE_BYTES: u64 = 32 << 20;
 
 pub struct MappedFile {
     file: File,
@@ -27,6 +30,26 @@ impl MappedFile {
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         Ok(Self { file, address: ptr::null_mut(), capacity_bytes: 0, allocated_bytes: 0 })
+    }
+
+    fn grow_file(&self, length: u64) -> io::Result<()> {
+        self.check_reserve(length)?;
+        // On a full filesystem, a store to a hole would raise SIGBUS.
+        fallocate(&self.file, FallocateFlags::empty(), self.allocated_bytes, length)?;
+        // Other gateways may have passed the first check at the same time.
+        self.check_reserve(0)
+            .or_else(|error| self.file.set_len(self.allocated_bytes).and(Err(error)))
+    }
+
+    /// The first allocation, which holds no write, may use the reserve.
+    fn check_reserve(&self, length: u64) -> io::Result<()> {
+        let status = fstatvfs(&self.file)?;
+        let reserve_bytes = MAX_RESERVE_BYTES.min(status.f_blocks * status.f_frsize / 2);
+        // A tmpfs without a limit reports no blocks.
+        let is_full = status.f_blocks > 0
+            && self.allocated_bytes > 0
+            && status.f_bavail * status.f_frsize < reserve_bytes + length;
+        if is_full { Err(rustix::io::Errno::NOSPC.into()) } else { Ok(()) }
     }
 
     fn get_pointer(&self, offset: u64, length: usize) -> *mut u8 {
@@ -51,8 +74,7 @@ impl SharedMemory for MappedFile {
         assert!(allocated_bytes <= self.capacity_bytes);
         match allocated_bytes.saturating_sub(self.allocated_bytes) {
             0 => self.file.set_len(allocated_bytes)?,
-            // On a full filesystem, a store to a hole would raise SIGBUS.
-            length => fallocate(&self.file, FallocateFlags::empty(), self.allocated_bytes, length)?,
+            length => self.grow_file(length)?,
         }
         self.allocated_bytes = allocated_bytes;
         Ok(())

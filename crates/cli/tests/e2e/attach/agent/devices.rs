@@ -179,3 +179,27 @@ async fn incoming_gateway_does_not_resume_the_device_of_a_stopped_agent() {
     start_agent(&guest, &cluster, "").await;
     assert_eq!(attach_device(&guest, "work").await, device);
 }
+
+#[tokio::test]
+async fn retained_writes_leave_free_space_in_the_state_directory() {
+    let guest = Guest::boot().await;
+    let mut cluster = start_cluster(1, "").await;
+    guest.run_script("mkdir state; mount -t tmpfs -o size=64M,mode=700 tmpfs state").await;
+    start_agent(&guest, &cluster, "--state-dir state").await;
+    attach_device(&guest, "work").await;
+    cluster.servers[0].process.pause();
+    guest
+        .run_script(
+            "echo 8192 >/sys/block/nbd0/queue/max_sectors_kb
+            for index in {0..9}; do
+                (dd if=/dev/zero of=/dev/nbd0 bs=8M seek=$index count=1 oflag=direct && touch done-$index) &>/dev/null &
+            done
+            until grep -q 'is full' agent.log || (($(stat -f -c '%a * %S' state) < 16 << 20)); do sleep 0.1; done
+            (($(stat -f -c '%a * %S' state) >= 16 << 20))",
+        )
+        .await;
+    cluster.servers[0].process.resume();
+    guest
+        .run_script("for index in {0..9}; do until [[ -e done-$index ]]; do sleep 0.1; done; done")
+        .await;
+}
