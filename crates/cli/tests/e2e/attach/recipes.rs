@@ -68,7 +68,7 @@ async fn template_from_qcow2_includes_its_backing_file() {
 async fn guest_writes_through_the_storage_daemon_across_a_resume() {
     let cluster = start_cluster(1, "").await;
     install_writer(&cluster).await;
-    let directory = cluster.get_directory();
+    let directory = cluster.get_directory().join("machine");
     let blocks = read_recipe("qemu-storage-daemon");
     let [attach, daemon, machine] =
         [0, 1, 2].map(|index| blocks[index].replace("/run/machine", directory.to_str().unwrap()));
@@ -76,7 +76,9 @@ async fn guest_writes_through_the_storage_daemon_across_a_resume() {
         Process::spawn(name, create_shell_command(&cluster, &format!("exec {script}")))
     };
 
-    let mut gateway = spawn_script("gateway", &attach);
+    let (prepare, attach) = attach.split_once('\n').unwrap();
+    run_script(&cluster, prepare).await;
+    let mut gateway = spawn_script("gateway", attach);
     let uri: snapdisk_nbd::NbdUri = gateway.wait_for_line("nbd+unix").await.parse().unwrap();
     let mut daemon = spawn_script("daemon", &daemon.replace("work+TOKEN", &uri.export_name));
     wait_until("the daemon listens", async || {
