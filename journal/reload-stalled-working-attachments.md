@@ -20,8 +20,10 @@ and the driver sends those requests again.
 
 **Cause.** The agent probed four volumes, and one success sufficed. Access, owners and shards differ between volumes.
 
-**Fix.** It probes every attachment that is neither stalled nor ending, 128 at a time.
+It also skipped every stalled attachment. If that was the device of a deleted snapshot, the next program disconnected it for good.
+
+**Fix.** It probes every attachment that is neither stalled nor ending, 128 at a time. For a stalled snapshot it looks up the name.
 
 **Cost.** One read and two calls for each attachment, before any client is paused. An idle volume whose owner does not answer now fails the reload.
 
-**Test.** `reload_is_refused_if_renewed_credentials_lack_one_volume`.
+**Tests.** `reload_is_refused_if_renewed_credentials_lack_one_volume` and `reload_is_refused_for_the_stalled_device_of_a_deleted_snapshot`.

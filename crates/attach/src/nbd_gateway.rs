@@ -130,6 +130,11 @@ impl NbdGateway {
     /// Like [`Gateway::probe_cluster`], after the volume's owner has answered a request.
     pub async fn probe_cluster(&self) -> Result<(), GatewayError> {
         let _ = self.read_data(0, 1).await;
+        self.probe_target().await
+    }
+
+    /// See [`Gateway::probe_cluster`]. It does not wait for any request.
+    pub async fn probe_target(&self) -> Result<(), GatewayError> {
         self.gateway.probe_cluster().await
     }
 

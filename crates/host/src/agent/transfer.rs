@@ -107,20 +107,26 @@ impl Agent {
     async fn probe_cluster(&self) -> Result<()> {
         let deadline = Instant::now() + PROBE_TIMEOUT;
         let probe_slot = async |slot: Arc<Slot>| {
-            let gateway = match &*slot.status.lock() {
-                status @ SlotStatus { phase: Phase::Running(gateway), .. }
-                    if has_clients(status) && !is_stalled(status) =>
-                {
-                    gateway.clone()
+            let (gateway, is_stalled) = match &*slot.status.lock() {
+                status @ SlotStatus { phase: Phase::Running(gateway), .. } => {
+                    (gateway.clone(), is_stalled(status))
                 }
                 _ => return None,
+            };
+            let probe = async {
+                match (is_stalled, gateway.get_export_info().is_read_only()) {
+                    (false, _) => gateway.probe_cluster().await,
+                    // The resume of a deleted snapshot would disconnect its device.
+                    (true, true) => gateway.probe_target().await,
+                    (true, false) => Ok(()),
+                }
             };
             let error = tokio::select! {
                 biased;
                 // An attachment that ends is not resumed.
                 () = slot.status.wait_until(|status| !has_clients(status)) => return None,
                 _ = gateway.wait_until_failed() => return None,
-                result = timeout_at(deadline, gateway.probe_cluster()) => match result {
+                result = timeout_at(deadline, probe) => match result {
                     Ok(result) => result.err()?.into(),
                     Err(_) => HostError::ProbeTimeout(PROBE_TIMEOUT),
                 },

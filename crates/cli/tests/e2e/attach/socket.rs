@@ -434,27 +434,35 @@ async fn resume_exits_with_the_retry_code_while_the_cluster_is_unavailable() {
     expect_chunk(&attachment.connect_client().await, 0, 1).await;
 }
 
-#[tokio::test]
-async fn detach_does_not_wait_for_a_stalled_read() {
-    let mut cluster = start_cluster(1, "").await;
-    let mut writer = attach_volume(&cluster, "work --socket s").await;
-    let payload =
-        (0..1_u64 << 20).flat_map(|it| xxhash_rust::xxh3::xxh3_64(&it.to_le_bytes()).to_le_bytes());
-    writer.connect_client().await.write(512 << 20, payload.collect()).await.unwrap();
+/// Creates `work@one`, with 8 MiB at offset 512 MiB that the only server has not cached.
+pub async fn create_uncached_snapshot(cluster: &mut Cluster) {
+    let mut writer = attach_volume(cluster, "work --socket s").await;
+    let hash_index = |index: u64| xxhash_rust::xxh3::xxh3_64(&index.to_le_bytes()).to_le_bytes();
+    let payload = (0..1 << 20).flat_map(hash_index).collect();
+    writer.connect_client().await.write(512 << 20, payload).await.unwrap();
     assert!(writer.process.terminate().await.success());
     cluster.run_cli("snapshot create work@one").await.expect_success();
     assert!(cluster.servers[0].process.terminate().await.success());
     cluster.servers[0].wipe();
     cluster.servers[0].restart().await;
+}
+
+pub async fn stall_uncached_reads(cluster: &Cluster) {
     let faults =
         json!({ "is_unavailable": true, "operations": ["GET"], "key_substring": "/segments/" });
+    cluster.set_store_faults(faults).await;
+}
+
+#[tokio::test]
+async fn detach_does_not_wait_for_a_stalled_read() {
+    let mut cluster = start_cluster(1, "").await;
+    create_uncached_snapshot(&mut cluster).await;
     for target in ["work", "work@one"] {
         let mut attachment = attach_volume(&cluster, &format!("{target} --socket s")).await;
         let client = attachment.connect_client().await;
-        cluster.set_store_faults(faults.clone()).await;
+        stall_uncached_reads(&cluster).await;
         let read = tokio::time::timeout(Duration::from_secs(1), client.read(516 << 20, 4096));
         assert!(read.await.is_err(), "the read of {target} has not stalled");
         assert!(attachment.process.terminate().await.success());
-        cluster.set_store_faults(json!({})).await;
     }
 }

@@ -4,6 +4,7 @@ use serde_json::json;
 
 use crate::attach::device::GuestGateway;
 use crate::attach::resume::{WAIT_FOR_PROGRESS, start_load, stop_and_check_load};
+use crate::attach::socket::{create_uncached_snapshot, stall_uncached_reads};
 use crate::attach::{Fault, VOLUME_BYTES, inject_fault, start_cluster};
 use crate::harness::{Cluster, Guest, connect_nbd};
 use crate::kernel::EXT4;
@@ -202,4 +203,26 @@ async fn retained_writes_leave_free_space_in_the_state_directory() {
     guest
         .run_script("for index in {0..9}; do until [[ -e done-$index ]]; do sleep 0.1; done; done")
         .await;
+}
+
+#[tokio::test]
+async fn reload_is_refused_for_the_stalled_device_of_a_deleted_snapshot() {
+    let guest = Guest::boot().await;
+    let mut cluster = start_cluster(1, "").await;
+    create_uncached_snapshot(&mut cluster).await;
+    start_agent(&guest, &cluster, "").await;
+    attach_device(&guest, "work@one").await;
+    cluster.run_cli("snapshot delete work@one").await.expect_success();
+    stall_uncached_reads(&cluster).await;
+    let script = format!(
+        r#"{CALL_AGENT}
+        (dd if=/dev/nbd0 of=/dev/null bs=1M skip=516 count=1 iflag=direct; echo $? >status) &>/dev/null &
+        until call_agent GET work@one | grep '"current_stall_duration":{{"secs":[1-9]'; do sleep 0.2; done >/dev/null
+        snapdisk reload"#
+    );
+    let output = guest.try_run_script(&script).await;
+    assert!(output.text.contains("cannot resume work@one"), "{output:?}");
+    cluster.set_store_faults(json!({})).await;
+    let script = "until [[ -s status ]]; do sleep 0.1; done; cat status";
+    assert_eq!(guest.run_script(script).await, "0\n");
 }
