@@ -20,8 +20,16 @@
 **Fix.** `PrivateTmp=` deletes a service's `/var/tmp` at each restart, so such a service uses the home directory. Both outlive a reboot, so each boot has a subdirectory, and an attach removes the others.
 Every search covers all of the user's defaults, which is how a reload or a resume finds the state of the previous release. An agent keeps its directory in `/dev/shm` until it starts without attachments.
 
+An independent test of the first version, by a model, found three new losses:
+
+| Case | Rule now |
+|---|---|
+| The removal of earlier boots deleted every other entry, also the states of a command with `--state-dir /var/tmp/snapdisk-UID`. | It removes only directories with the prefix `boot-`. |
+| A reload into the previous release succeeded, and that program found no state. | The dry run must confirm that it searches all defaults. A reloaded gateway never attaches anew. |
+| After a rollback and a second upgrade, the reloaded agent took its empty directory from the first. | It takes the directory whose control socket is the newest. |
+
 **Cost.** The retained writes of those users are in the page cache of a disk, which may write them back. Root, system users and containers keep their tmpfs.
 
 **Limit.** A service that can write to neither directory stays in `/dev/shm`, with a warning.
 
-**Tests.** `agent_keeps_its_retained_writes_across_a_logout`, `gateway_keeps_its_retained_writes_across_a_logout` and `reload_and_restart_find_the_state_of_the_previous_release`.
+**Tests.** `agent_keeps_its_retained_writes_across_a_logout`, `gateway_keeps_its_retained_writes_across_a_logout`, `reload_into_the_previous_release_is_refused` and `reload_and_restart_find_the_state_of_the_previous_release`.

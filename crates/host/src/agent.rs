@@ -32,7 +32,7 @@ use self::slot::{Phase, Slot};
 use crate::attach::{AttachOptions, run_attachment};
 use crate::error::{HostError, IoContext, Result};
 use crate::inventory::Inventory;
-use crate::state::StateDirectory;
+use crate::state::{StateDirectory, StateRoot};
 use crate::supervisor::{Inheritance, ReadyReport};
 use crate::target::VolumeOrSnapshot;
 
@@ -86,6 +86,10 @@ impl Agent {
             is_stopping: AtomicBool::new(false),
             is_reloading: Watch::new(false),
         }))
+    }
+
+    pub(crate) fn get_state_root(&self) -> &StateRoot {
+        &self.config.inventory.state
     }
 
     pub(crate) fn get_directory(&self) -> &StateDirectory {

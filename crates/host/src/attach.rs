@@ -113,6 +113,10 @@ impl Attachment<'_> {
                         None => self.select_start(endpoint),
                     }
                 }
+                // The inherited clients must not continue on another attachment.
+                State::Attaching(_) if self.is_reloaded => {
+                    State::Ended(Err(HostError::EndedDuringReload))
+                }
                 State::Attaching(_) if !self.supervisor.may_attach() => {
                     self.end_interrupted_starts().await?;
                     State::Ended(Err(HostError::EndedBeforeResume))

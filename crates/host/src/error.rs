@@ -98,6 +98,10 @@ pub enum HostError {
         "{program:?} cannot resume this gateway, whose state has version {state_version}: {output}"
     )]
     IncompatibleProgram { program: OsString, state_version: u32, output: String },
+    #[error(
+        "{0:?} is of an earlier release, which would not find this user's state directory: detach first"
+    )]
+    UnknownStateLocation(OsString),
     #[error("the attachment has ended during a reload")]
     EndedDuringReload,
     #[error("the gateway has exited: see its log, and repeat its command to resume it")]

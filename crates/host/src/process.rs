@@ -14,10 +14,11 @@ use snapdisk_attach::kernel::{
 };
 
 pub use self::agent::run_agent;
-pub use self::inheritance::is_dry_run;
+pub use self::inheritance::get_dry_run_reply;
 use self::signals::PendingSignals;
 use crate::attach::{AttachOptions, run_attachment};
 use crate::error::{HostError, Result};
+use crate::state::StateRoot;
 use crate::supervisor::{Inheritance, ReadyReport, Supervisor};
 
 /// Runs the only attachment of this process. SIGTERM and SIGINT stop it, and a reload replaces the
@@ -31,6 +32,7 @@ pub async fn run_only_attachment(
         signals: PendingSignals::install()?,
         signal_count: tokio::sync::Mutex::new(0),
         protection_error: Mutex::new(protection.err()),
+        state: &options.state,
         report_ready,
     };
     run_attachment(options, &supervisor, inheritance::take_inheritance()?).await
@@ -41,6 +43,7 @@ struct ProcessSupervisor<'a> {
     /// The signals that have been read. No reload starts after the first.
     signal_count: tokio::sync::Mutex<u32>,
     protection_error: Mutex<Option<DeviceError>>,
+    state: &'a StateRoot,
     report_ready: &'a (dyn Fn(ReadyReport) + Sync),
 }
 
@@ -78,7 +81,7 @@ impl Supervisor for ProcessSupervisor<'_> {
     }
 
     async fn check_installed_program(&self) -> Result<()> {
-        inheritance::check_installed_program().await
+        inheritance::check_installed_program(self.state).await
     }
 
     fn replace_program(&self, inheritance: &Inheritance<BorrowedFd<'_>>) -> HostError {

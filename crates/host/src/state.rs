@@ -23,6 +23,7 @@ use crate::socket_file::resolve_socket_path;
 /// Covers `record.json`, `writes` and what a reload passes on.
 pub const STATE_VERSION: u32 = 2;
 const RECORD_FILE_NAME: &str = "record.json";
+const CONTROL_FILE_NAME: &str = "control";
 const WRITES_FILE_NAME: &str = "writes";
 
 /// The parents of the state directories. A search covers all defaults of the user.
@@ -72,6 +73,11 @@ impl StateRoot {
         StateLocation::list_locations(self.state_dir.as_deref())
     }
 
+    /// Returns true if a new state may be in another directory than releases up to format version 4 search.
+    pub fn has_several_locations(&self) -> bool {
+        self.list_locations().is_ok_and(|locations| locations.len() > 1)
+    }
+
     /// Uses the first location that this process can write to.
     fn create_root(&self) -> Result<PathBuf> {
         let mut locations = self.list_locations()?;
@@ -88,8 +94,8 @@ impl StateRoot {
         last.create_root()
     }
 
-    /// Returns the directory of the agent that serves `listen_path`. That is an existing one for which
-    /// `is_needed` holds, or else the one in the preferred location.
+    /// Returns the directory of the agent that serves `listen_path`. That is the last one in use of
+    /// those for which `is_needed` holds, or else the one in the preferred location.
     pub fn create_agent_directory(
         &self,
         listen_path: &Path,
@@ -97,8 +103,11 @@ impl StateRoot {
     ) -> Result<PathBuf> {
         let hash = xxh3_64(resolve_socket_path(listen_path).as_os_str().as_encoded_bytes());
         let name = format!("agent-{hash:016x}");
-        if let Some(path) = self.list_matches(|it| it == name)?.into_iter().find(|it| is_needed(it))
-        {
+        let get_start_time = |path: &PathBuf| {
+            fs::metadata(path.join(CONTROL_FILE_NAME)).and_then(|it| it.modified()).ok()
+        };
+        let existing = self.list_matches(|it| it == name)?.into_iter().filter(|it| is_needed(it));
+        if let Some(path) = existing.max_by_key(get_start_time) {
             return Ok(path);
         }
         let path = self.create_root()?.join(name);
@@ -279,5 +288,5 @@ impl StateDirectory {
 
 /// Unlike the path of `directory`, the result always fits into a socket address.
 pub fn get_control_path(directory: &File) -> PathBuf {
-    format!("/proc/self/fd/{}/control", directory.as_raw_fd()).into()
+    format!("/proc/self/fd/{}/{CONTROL_FILE_NAME}", directory.as_raw_fd()).into()
 }

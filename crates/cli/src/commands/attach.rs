@@ -5,10 +5,10 @@ use std::path::PathBuf;
 use anyhow::Result;
 use futures::TryFutureExt;
 use snapdisk_attach::kernel::{DevicePath, SectorSize};
+use snapdisk_host::ReadyReport;
 use snapdisk_host::attach::{AttachOptions, check_credentials};
 use snapdisk_host::inventory::Inventory;
-use snapdisk_host::process::{is_dry_run, run_only_attachment};
-use snapdisk_host::{ReadyReport, STATE_VERSION};
+use snapdisk_host::process::{get_dry_run_reply, run_only_attachment};
 
 use super::host::{GatewayOptions, RecordOptions, StateOptions};
 use crate::arguments::{VolumeOrSnapshot, parse_sector_size};
@@ -106,9 +106,9 @@ impl Arguments {
 
 pub fn run(arguments: &Arguments, options: &ClientOptions) -> Result<()> {
     let attach_options = arguments.to_attach_options(options);
-    if is_dry_run() {
+    if let Some(reply) = get_dry_run_reply() {
         run_single_threaded(check_credentials(&attach_options).err_into())?;
-        return print_line(&STATE_VERSION.to_string());
+        return print_line(&reply);
     }
     ignore_incidental_signals();
     start_logging(LogFormat::Text);

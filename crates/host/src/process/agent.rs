@@ -95,7 +95,7 @@ async fn handle_reloads(agent: &Agent, control: &ControlSocket, socket: &SocketF
 }
 
 async fn reload_program(agent: &Agent, socket: &SocketFile) -> Result<Infallible> {
-    inheritance::check_installed_program().await?;
+    inheritance::check_installed_program(agent.get_state_root()).await?;
     let stopped = agent.stop_clients().await?;
     let describe = || "cannot duplicate the agent's sockets".to_owned();
     Err(inheritance::replace_agent_program(&AgentInheritance {

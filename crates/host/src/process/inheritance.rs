@@ -18,12 +18,14 @@ use snapdisk_attach::InheritedGuard;
 
 use crate::error::{HostError, IoContext, Result};
 use crate::process::ignore_incidental_signals;
-use crate::state::STATE_VERSION;
+use crate::state::{STATE_VERSION, StateRoot};
 use crate::supervisor::Inheritance;
 
 pub(super) const INHERITANCE_VARIABLE: &str = "SNAPDISK_INHERITED_STATE";
 pub(super) const PANIC_HISTORY_VARIABLE: &str = "SNAPDISK_PANIC_HISTORY";
 const DRY_RUN_VARIABLE: &str = "SNAPDISK_RELOAD_DRY_RUN";
+/// A value of [`DRY_RUN_VARIABLE`], which a program repeats if it searches all default state directories.
+const SEVERAL_LOCATIONS: &str = "locations";
 
 /// The value of [`INHERITANCE_VARIABLE`], which Linux limits to 128 KiB.
 #[derive(Serialize, Deserialize)]
@@ -147,23 +149,39 @@ fn execute_program<T>(encode: impl FnOnce() -> io::Result<(String, T)>) -> HostE
     HostError::Io { context: format!("cannot execute {:?}", command.get_program()), cause }
 }
 
-/// In a dry run, `attach` or `host serve` only checks its options and credentials, and prints [`STATE_VERSION`].
-pub fn is_dry_run() -> bool {
-    env::var_os(DRY_RUN_VARIABLE).is_some()
+/// Returns `Some` in a dry run, in which `attach` or `host serve` only checks its options and
+/// credentials, and then prints that text.
+pub fn get_dry_run_reply() -> Option<String> {
+    env::var_os(DRY_RUN_VARIABLE).map(|value| format_dry_run_reply(value == SEVERAL_LOCATIONS))
+}
+
+fn format_dry_run_reply(has_several_locations: bool) -> String {
+    match has_several_locations {
+        true => format!("{STATE_VERSION} {SEVERAL_LOCATIONS}"),
+        false => STATE_VERSION.to_string(),
+    }
 }
 
 /// Fails unless the installed program can continue with this process's state and arguments.
-pub async fn check_installed_program() -> Result<()> {
+pub async fn check_installed_program(state: &StateRoot) -> Result<()> {
+    let has_several_locations = state.has_several_locations();
     // A program without dry runs would attach, so its version comes first.
     let (mut print_version, mut dry_run) = (create_command(), create_command());
     print_version.args(["reload", "--print-state-version"]);
-    dry_run.args(env::args_os().skip(1)).env(DRY_RUN_VARIABLE, "1");
-    for command in [print_version, dry_run] {
+    dry_run
+        .args(env::args_os().skip(1))
+        .env(DRY_RUN_VARIABLE, if has_several_locations { SEVERAL_LOCATIONS } else { "1" });
+    for (command, needs_locations) in [(print_version, false), (dry_run, has_several_locations)] {
         let program = command.get_program().to_owned();
         let mut command = tokio::process::Command::from(command);
         let output = command.stdin(Stdio::null()).kill_on_drop(true).output().await;
         let output = output.with_context(|| format!("cannot run {program:?}"))?;
-        if output.stdout.trim_ascii() != STATE_VERSION.to_string().as_bytes() {
+        let has_reply = |has_locations| {
+            output.stdout.trim_ascii() == format_dry_run_reply(has_locations).as_bytes()
+        };
+        if needs_locations && has_reply(false) {
+            return Err(HostError::UnknownStateLocation(program));
+        } else if !has_reply(needs_locations) {
             let output =
                 String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).trim().to_owned();
             return Err(HostError::IncompatibleProgram {

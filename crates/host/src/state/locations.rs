@@ -14,6 +14,8 @@ use crate::identity::read_boot_id;
 const MAX_SYSTEM_USER_ID: u32 = 999;
 /// One of them exists on a host with systemd or elogind.
 const LOGIND_PATHS: [&str; 2] = ["/run/systemd/system", "/run/systemd/seats"];
+/// Distinguishes the directories of boots from the states of a command with the same `--state-dir`.
+const BOOT_PREFIX: &str = "boot-";
 const TEMPORARY_DIRECTORY: &str = "/var/tmp";
 
 pub struct StateLocation {
@@ -71,6 +73,8 @@ impl StateLocation {
         rustix::fs::access(&root, rustix::fs::Access::WRITE_OK).with_context(describe)?;
         if self.boot_id.is_some() {
             let entries = fs::read_dir(&self.path).with_context(describe)?.flatten();
+            let entries =
+                entries.filter(|it| it.file_name().to_string_lossy().starts_with(BOOT_PREFIX));
             for path in entries.map(|entry| entry.path()).filter(|path| *path != root) {
                 // Another attach may remove it at the same time.
                 fs::remove_dir_all(path).ok();
@@ -80,7 +84,9 @@ impl StateLocation {
     }
 
     fn get_root(&self) -> PathBuf {
-        self.boot_id.as_ref().map_or_else(|| self.path.clone(), |it| self.path.join(it))
+        self.boot_id
+            .as_ref()
+            .map_or_else(|| self.path.clone(), |it| self.path.join(format!("{BOOT_PREFIX}{it}")))
     }
 }
 

@@ -5,11 +5,10 @@ use std::path::PathBuf;
 use anyhow::Result;
 use futures::TryFutureExt;
 use snapdisk_attach::MemoryPool;
-use snapdisk_host::STATE_VERSION;
 use snapdisk_host::agent::AgentConfig;
 use snapdisk_host::attach::{AttachOptions, check_agent_credentials};
 use snapdisk_host::inventory::Inventory;
-use snapdisk_host::process::{is_dry_run, run_agent};
+use snapdisk_host::process::{get_dry_run_reply, run_agent};
 
 use super::api::create_router;
 use super::gateway_options::GatewayOptions;
@@ -38,9 +37,9 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, inventory: Inventory, options: &ClientOptions) -> Result<()> {
     let Arguments { listen, memory_limit, gateway } = arguments;
     let cluster = options.get_cluster_access().clone();
-    if is_dry_run() {
+    if let Some(reply) = get_dry_run_reply() {
         run_single_threaded(check_agent_credentials(&cluster, &inventory.state).err_into())?;
-        return print_line(&STATE_VERSION.to_string());
+        return print_line(&reply);
     }
     ignore_incidental_signals();
     start_logging(LogFormat::Text);
