@@ -106,12 +106,22 @@ impl Inventory {
         }
         let state_entries: Vec<_> =
             self.state.list_directories()?.into_iter().filter_map(describe_state).collect();
+        let has_state = |device: &ConnectedDevice| {
+            let identifier = Some(&device.backend_identifier);
+            state_entries.iter().any(|it| it.backend_identifier.as_ref() == identifier)
+        };
         let has_other_agent = LazyCell::new(|| self.has_agent_with_other_state());
+        // The status of a gateway is unlocked until its resume has ended.
+        for entry in entries.iter_mut().filter(|entry| entry.state == EntryState::Dead) {
+            if let Some(device) = entry.connected_device.as_ref().filter(|it| !has_state(it))
+                && is_in_host_pid_namespace()
+                && (*has_other_agent || self.has_gateway_with_other_state(&device.target))
+            {
+                entry.state = EntryState::Running;
+            }
+        }
         let is_running = |device: &ConnectedDevice| {
-            let has_state = state_entries
-                .iter()
-                .any(|it| it.backend_identifier.as_ref() == Some(&device.backend_identifier));
-            has_attach_process(device) || (!has_state && *has_other_agent)
+            has_attach_process(device) || (!has_state(device) && *has_other_agent)
         };
         entries.extend(devices.into_iter().map(|device| Entry {
             target: device.target.clone(),
@@ -148,9 +158,11 @@ impl Inventory {
 
     /// The command line of such an agent does not name its volumes, so it may serve any device.
     fn has_agent_with_other_state(&self) -> bool {
-        let paths = self.state.list_agent_directories().unwrap_or_default();
-        let known_pids: Vec<_> = paths.iter().filter_map(|path| find_process_id(path)).collect();
-        may_have_process(["host", "serve"], &known_pids)
+        may_have_process(["host", "serve"], &list_process_ids(self.state.list_agent_directories()))
+    }
+
+    fn has_gateway_with_other_state(&self, target: &str) -> bool {
+        may_have_process(["attach", target], &list_process_ids(self.state.list_candidates(target)))
     }
 
     /// Frees and returns the entries that `subject` names, or all, except those of running gateways.
@@ -276,6 +288,10 @@ fn get_attachment(export: Export) -> Option<AttachmentId> {
 /// not report whether its socket is open. In doubt, the gateway counts as running.
 fn has_attach_process(device: &ConnectedDevice) -> bool {
     may_have_process(["attach", &device.target], &[])
+}
+
+fn list_process_ids(state_paths: Result<Vec<PathBuf>>) -> Vec<i32> {
+    state_paths.iter().flatten().filter_map(|path| find_process_id(path)).collect()
 }
 
 /// Returns false only if no process outside `excluded_pids` has all of `words` as arguments.

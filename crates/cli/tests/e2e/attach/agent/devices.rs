@@ -226,3 +226,21 @@ async fn reload_is_refused_for_the_stalled_device_of_a_deleted_snapshot() {
     let script = "until [[ -s status ]]; do sleep 0.1; done; cat status";
     assert_eq!(guest.run_script(script).await, "0\n");
 }
+
+#[tokio::test]
+async fn host_free_spares_a_resuming_device_whose_state_it_does_not_see() {
+    let guest = Guest::boot().await;
+    let mut cluster = start_cluster(1, "").await;
+    start_agent(&guest, &cluster, "--state-dir other-state").await;
+    attach_device(&guest, "work").await;
+    cluster.servers[0].process.pause();
+    guest
+        .run_script(
+            "kill -KILL $(<agent.pid); while [[ -e /proc/$(<agent.pid)/exe ]]; do sleep 0.05; done",
+        )
+        .await;
+    start_agent(&guest, &cluster, "--state-dir other-state").await;
+    guest.run_script("snapdisk host list | grep 'work .*running'; snapdisk host free --all").await;
+    cluster.servers[0].process.resume();
+    guest.run_script("dd if=/dev/nbd0 of=/dev/null bs=4K count=1 iflag=direct status=none").await;
+}
