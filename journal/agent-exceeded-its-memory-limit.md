@@ -20,6 +20,9 @@ A write above 256 KiB is admitted together with the memory for its copy. The lin
 | Charge each large write twice | Halves the writes in flight. |
 | Send from the ring in parts | The ring's pages could be freed during the send, so the link would need a lock or a reference on them. |
 
+An independent test of that fix found that a write above a sixteenth of the limit no longer fitted into half of the reserve, and so waited for stalled volumes. If the full charge does not fit,
+an empty attachment's write and its copy now count as at most an eighth together (`free_reserve_admits_one_write_of_any_size`). Clamping always would have left the copies of the largest writes uncharged again.
+
 **Cost.** In the agent, each write above 256 KiB is read back from the ring, which before happened only in a backlog. A connection can have 63 outstanding `BLOCK_STATUS` requests of the largest size, and not 1,024.
 
 **Tests.** `stalled_large_writes_stay_within_the_limit`, `unread_block_status_replies_count_against_the_limit` and `large_writes_share_the_charge_for_one_copy`.

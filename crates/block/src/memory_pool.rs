@@ -89,8 +89,15 @@ impl MemoryAccount {
         }
         let mut latest = self.copy_charge.lock();
         let existing = latest.upgrade().filter(|copy| copy.size_bytes >= size_bytes);
-        let copy_bytes = if existing.is_some() { 0 } else { size_bytes };
-        let allowance_bytes = self.try_reserve(size_bytes + copy_bytes)?;
+        let reserve = |copy_bytes| Some((copy_bytes, self.try_reserve(size_bytes + copy_bytes)?));
+        let (copy_bytes, allowance_bytes) = match existing {
+            Some(_) => reserve(0)?,
+            // Half of the reserve must admit any one write. After this one, it admits no second.
+            None => reserve(size_bytes).or_else(|| {
+                let is_empty = self.used_bytes.load(Ordering::Relaxed) == 0;
+                is_empty.then(|| reserve(self.limit_request(2 * size_bytes) - size_bytes))?
+            })?,
+        };
         let copy = existing.unwrap_or_else(|| Arc::new(self.create_charge(copy_bytes, 0)));
         *latest = Arc::downgrade(&copy);
         let mut charge = self.create_charge(size_bytes, allowance_bytes);
@@ -229,6 +236,15 @@ mod tests {
         assert!(accounts[22].try_charge(4096).is_some());
         let charge = accounts[22].try_charge(2 << 20);
         assert!(charge.is_some(), "stalled accounts have stopped a large request");
+    }
+
+    #[test]
+    fn free_reserve_admits_one_write_of_any_size() {
+        let pool = MemoryPool::new(LIMIT_BYTES);
+        let accounts = create_accounts(&pool, 3);
+        let _stalled = accounts[0].force_charge(LIMIT_BYTES / 4 * 3);
+        let charge = accounts[1].try_charge_write(LIMIT_BYTES);
+        assert!(charge.is_some() && accounts[2].try_charge_write(LIMIT_BYTES).is_none());
     }
 
     #[test]
