@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
+use std::time::Duration;
 
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -17,14 +18,18 @@ use snapdisk_blockmap::object_cache::ObjectCache;
 use snapdisk_catalog::BACKGROUND_LIMIT_FACTOR;
 use snapdisk_format::manifest::{Manifest, Snapshot, SnapshotKind};
 use snapdisk_format::root::Root;
-use snapdisk_format::{BlockIndex, Location, ObjectId, SegmentId};
+use snapdisk_format::{BlockIndex, Location, ObjectId, SegmentId, SegmentPosition};
 use snapdisk_records::ObjectError;
 use snapdisk_volume::volume::{SegmentAllocator, UpdateKind, Volume, VolumeError};
+use tokio::sync::oneshot;
 
 use crate::{MAX_CONCURRENT_COPIES, Maintainer};
 
 /// Each further attempt requires a checkpoint during the last one, which is short.
 const MAX_COMMIT_ATTEMPT_COUNT: u32 = 10;
+/// Further attempts rebuild the head's last changes while they hold back the volume's checkpoints.
+const UNLOCKED_ATTEMPT_COUNT: u32 = 3;
+const MAX_LOCK_DURATION: Duration = Duration::from_secs(1);
 
 struct Rewriter<'a> {
     maintainer: &'a Maintainer,
@@ -54,6 +59,23 @@ struct RootEdit {
     pages: Relocation,
     /// It completes the root.
     is_last: bool,
+}
+
+struct RootCommit {
+    snapshots: Vec<(Snapshot, Root)>,
+    /// The old and the new root.
+    head: Option<(Root, Root)>,
+    first_position: SegmentPosition,
+}
+
+impl RootCommit {
+    fn apply(self, manifest: &mut Manifest) -> Result<(), CommitFailure> {
+        // A commit outlives a cancelled call, and with it the allocator.
+        if manifest.watermark > self.first_position {
+            return Err(CommitFailure::Obsolete);
+        }
+        replace_roots(manifest, self.snapshots, self.head)
+    }
 }
 
 enum CommitFailure {
@@ -94,19 +116,14 @@ impl Maintainer {
         let new_roots = rewriter.rebuild_roots(&old_roots).await?;
         let replacements: Vec<_> = snapshots.iter().cloned().zip(new_roots).collect();
         let mut head = is_head_included.then(|| volume.get_manifest().root.clone());
-        for _ in 0..MAX_COMMIT_ATTEMPT_COUNT {
-            let new_head = rewriter.rebuild_roots(head.as_ref().as_slice()).await?.pop();
-            let head_replacement = head.zip(new_head);
-            let (replacements, first_position) =
-                (replacements.clone(), rewriter.allocator.get_first_position());
-            let edit = move |manifest: &mut Manifest| {
-                // A commit outlives a cancelled call, and with it the allocator.
-                if manifest.watermark > first_position {
-                    return Err(CommitFailure::Obsolete);
-                }
-                replace_roots(manifest, replacements, head_replacement)
+        for attempt_index in 0..MAX_COMMIT_ATTEMPT_COUNT {
+            let result = if attempt_index < UNLOCKED_ATTEMPT_COUNT {
+                let commit = rewriter.prepare_commit(&replacements, head).await?;
+                volume.update_manifest(UpdateKind::Metadata, move |it| commit.apply(it)).await?
+            } else {
+                rewriter.commit_under_lock(&replacements).await?
             };
-            match volume.update_manifest(UpdateKind::Metadata, edit).await? {
+            match result {
                 Ok(()) => {
                     self.runtime.mark_coverage("history_rewritten");
                     return Ok(Some(rewriter.copied_bytes));
@@ -161,6 +178,44 @@ fn replace_roots(
 }
 
 impl Rewriter<'_> {
+    async fn prepare_commit(
+        &mut self,
+        snapshots: &[(Snapshot, Root)],
+        head: Option<Root>,
+    ) -> Result<RootCommit, ObjectError> {
+        let new_head = self.rebuild_roots(head.as_ref().as_slice()).await?.pop();
+        let first_position = self.allocator.get_first_position();
+        Ok(RootCommit { snapshots: snapshots.to_vec(), head: head.zip(new_head), first_position })
+    }
+
+    /// The lock ends after [`MAX_LOCK_DURATION`], and the rebuilt head then serves the next attempt.
+    async fn commit_under_lock(
+        &mut self,
+        snapshots: &[(Snapshot, Root)],
+    ) -> Result<Result<(), CommitFailure>, VolumeError> {
+        let (head_sender, head_receiver) = oneshot::channel();
+        let (commit_sender, commit_receiver) = oneshot::channel::<RootCommit>();
+        let (runtime, volume) = (self.maintainer.runtime.clone(), self.volume);
+        let update = volume.update_locked_manifest(move |manifest| {
+            drop(head_sender.send(manifest.root.clone()));
+            async move {
+                let commit = runtime.timeout(MAX_LOCK_DURATION, commit_receiver).await;
+                move |manifest: &mut Manifest| match commit {
+                    Ok(Ok(commit)) => commit.apply(manifest),
+                    _ => Err(CommitFailure::HeadChanged(manifest.root.clone())),
+                }
+            }
+        });
+        let prepare = async move {
+            if let Ok(head) = head_receiver.await {
+                drop(commit_sender.send(self.prepare_commit(snapshots, Some(head)).await?));
+            }
+            Ok(())
+        };
+        let (result, ()) = futures::try_join!(update, prepare)?;
+        Ok(result)
+    }
+
     /// Returns the replacements of `roots`, which continue those of the previous call.
     ///
     /// Three consecutive windows are in progress: one is listed, the blocks of the one before it

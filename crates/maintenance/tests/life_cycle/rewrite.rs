@@ -8,7 +8,7 @@ use snapdisk_format::keys::get_manifest_key;
 use snapdisk_maintenance::{CompactionConfig, CompactionPolicy, Target};
 use snapdisk_sim_runtime::Simulation;
 use snapdisk_store::StoreBackend;
-use snapdisk_volume::volume::ReleaseKind;
+use snapdisk_volume::volume::{ReleaseKind, UpdateKind};
 
 use crate::host::*;
 
@@ -283,5 +283,35 @@ fn history_rewrite_ends_although_its_volume_keeps_changing_its_owner() {
         }
         let is_rewritten = simulation.get_event_counts().contains_key("history_rewritten");
         assert!(is_rewritten, "no rewrite has outlasted the releases of its volume");
+    });
+}
+
+#[test]
+fn history_rewrite_ends_although_the_head_keeps_changing() {
+    Simulation::run(1, async |simulation| {
+        let host = Fixture::start(&simulation).await.host;
+        let mut contents = build_history(&host).await;
+        let session = host.open_session("a").await;
+        let is_stopped = std::cell::Cell::new(false);
+        // The lock always has a waiting checkpoint.
+        let write_checkpoints = async |block| {
+            while !is_stopped.get() {
+                write_block(&session, block, 9).await;
+                let edit = |_: &mut _| Ok::<_, ()>(());
+                let checkpoint = session.get_volume().update_manifest(UpdateKind::Checkpoint, edit);
+                checkpoint.await.unwrap().unwrap();
+            }
+        };
+        let collect = async {
+            host.run_gc().await;
+            is_stopped.set(true);
+        };
+        futures::join!(collect, write_checkpoints(60), write_checkpoints(61));
+        assert!(simulation.get_event_counts().contains_key("history_rewritten"));
+        close_session(session).await;
+        host.run_gc().await;
+        contents[3][60..62].fill(9);
+        assert_eq!(read_exports(&host).await, contents);
+        assert_eq!(host.check_volume("a", true).await.report.problems, []);
     });
 }

@@ -69,6 +69,23 @@ impl Volume {
         .await
     }
 
+    /// Like [`Self::update_manifest`] for metadata, with an edit that `prepare` derives from the manifest.
+    /// No checkpoint can intervene, so `prepare` needs a short timeout.
+    pub async fn update_locked_manifest<T: Send + 'static, E: Send + 'static, Edit, Preparation>(
+        &self,
+        prepare: impl FnOnce(&Manifest) -> Preparation + Send + 'static,
+    ) -> Result<Result<T, E>, VolumeError>
+    where
+        Edit: FnOnce(&mut Manifest) -> Result<T, E> + Send + 'static,
+        Preparation: Future<Output = Edit> + Send + 'static,
+    {
+        self.run_serialized(async move |volume| {
+            let edit = prepare(&volume.get_manifest()).await;
+            volume.swap_manifest(volume.get_manifest().value.clone(), None, edit).await
+        })
+        .await
+    }
+
     /// Writes a checkpoint that also rewrites the blocks and pages of `relocation`. It fails if the
     /// requests for its segments keep failing outside an outage.
     pub async fn compact(&self, relocation: Relocation) -> Result<(), VolumeError> {
