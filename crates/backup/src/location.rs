@@ -93,7 +93,11 @@ impl Locations {
         // A rejection ends a request before its timeout, which therefore means an outage.
         let report_outage = |cause| fail(ErrorCode::Unavailable, cause);
         // A hedge would send a pack twice, and no client waits for these requests.
-        let config = StoreConfig { is_hedging_enabled: false, ..StoreConfig::default() };
+        let config = StoreConfig {
+            is_hedging_enabled: false,
+            is_read_only: access == Access::Read,
+            ..StoreConfig::default()
+        };
         let mut store = Store::new(runtime.clone(), shard.backend.clone(), config.clone());
         match runtime.timeout(FIRST_RESPONSE_TIMEOUT, store.get(CLUSTER_RECORD_KEY)).await {
             // A server that was started on the location by mistake must not prevent a restore.

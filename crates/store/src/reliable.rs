@@ -63,6 +63,8 @@ pub struct StoreConfig {
     /// The timeout of the first attempt of a small request. Later attempts get up to 8 times this.
     pub request_timeout: Duration,
     pub is_hedging_enabled: bool,
+    /// The credentials may not permit a PUT, so a listing avoids the creation of an end marker.
+    pub is_read_only: bool,
     /// How long a read or a deletion is retried after a rejection or an invalid response. With
     /// `None`, these end every call at once, also a write.
     pub rejection_timeout: Option<Duration>,
@@ -73,6 +75,7 @@ impl Default for StoreConfig {
         Self {
             request_timeout: Duration::from_secs(2),
             is_hedging_enabled: true,
+            is_read_only: false,
             rejection_timeout: Some(Duration::from_secs(3)),
         }
     }

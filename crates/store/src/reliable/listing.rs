@@ -1,10 +1,12 @@
 //! Listings, and the checks that keep a falsely empty page from hiding objects.
 //!
 //! A store or a proxy can answer a LIST with a well-formed empty page although keys exist. So an empty
-//! page counts only if a second LIST, without the prefix, returns the key that follows the prefix.
-//! Each shard has an end marker, so the correct response to that LIST is never empty.
+//! page counts only if a second LIST, with a shorter prefix, returns the key that follows the prefix.
+//! That prefix covers one top-level directory and its end marker, so the correct response is never
+//! empty, and reaches neither foreign keys nor the delete markers of another directory.
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 use snapdisk_runtime::Instant;
 
@@ -17,6 +19,8 @@ use crate::{ListPage, ListRequest, ListedObject, PutCondition, RequestError};
 
 /// Sorts after every other key of the format.
 const END_MARKER_PREFIX: &str = "~end-";
+/// Follows the name of a top-level directory. '0' is the character after '/'.
+const DIRECTORY_END_MARKER_INFIX: &str = "0end-";
 
 impl Store {
     /// Lists one page, which omits no object up to its last key, or none at all if it is the final page.
@@ -130,7 +134,7 @@ impl Store {
             let listing =
                 ListRequest { continuation_token: continuation_token.as_deref(), ..listing };
             // The key selects the shard whose health the request affects.
-            let key = Some(listing.prefix).filter(|it| !it.is_empty()).or(listing.start_after);
+            let key = Some(listing.prefix).filter(|it| it.contains('/')).or(listing.start_after);
             let request = Request::new(RequestClass::List, key.unwrap_or_default(), 0);
             self.send_with_retries(request, || self.0.backend.list_shard(listing)).await
         };
@@ -143,18 +147,36 @@ impl Store {
         &self,
         request: ListRequest<'_>,
     ) -> Result<Option<String>, StoreError> {
-        let start_after = Some(request.start_after.unwrap_or_default().max(request.prefix));
-        let successors = ListRequest { prefix: "", start_after, max_key_count: Some(2), ..request };
-        match self.list_shard_page(successors).await?.objects.into_iter().next() {
+        let start_after = request.start_after.unwrap_or_default().max(request.prefix);
+        let successors =
+            ListRequest { start_after: Some(start_after), max_key_count: Some(1), ..request };
+        let find_successor = |prefix| {
+            let page = self.list_shard_page(ListRequest { prefix, ..successors });
+            page.map_ok(|page| page.objects.into_iter().next())
+        };
+        let directory = start_after.split_once('/').map(|(directory, _)| directory);
+        let mut directory = directory.filter(|it| request.prefix.starts_with(&format!("{it}/")));
+        let mut successor = find_successor(directory.unwrap_or_default()).await?;
+        // A reader cannot create the directory's marker, but every release has created the shard's.
+        if successor.is_none() && self.0.config.is_read_only && directory.take().is_some() {
+            successor = find_successor("").await?;
+        }
+        match successor {
             Some(next) => Ok(Some(next.key).filter(|key| key.starts_with(request.prefix))),
-            None => self.create_end_marker(request.shard_index).await.map(Some),
+            None => self.create_end_marker(directory, request.shard_index).await.map(Some),
         }
     }
 
     /// Returns the marker's key. A rejection fails the PUT like the listing that it belongs to.
-    async fn create_end_marker(&self, shard_index: usize) -> Result<String, StoreError> {
+    async fn create_end_marker(
+        &self,
+        directory: Option<&str>,
+        shard_index: usize,
+    ) -> Result<String, StoreError> {
+        let prefix = directory
+            .map_or(END_MARKER_PREFIX.to_owned(), |it| format!("{it}{DIRECTORY_END_MARKER_INFIX}"));
         let key = (0u64..)
-            .map(|number| format!("{END_MARKER_PREFIX}{number}"))
+            .map(|number| format!("{prefix}{number}"))
             .find(|key| self.get_shard_index(key) == shard_index)
             .expect("the hash of the keys reaches every shard");
         let request = Request::new(RequestClass::classify_put(&key), &key, 0);

@@ -1,6 +1,7 @@
 //! Tests against the fault model, in virtual time.
 #![allow(clippy::unwrap_used)]
 
+mod empty_listings;
 mod outages;
 mod pacing;
 mod reliable;
