@@ -6,7 +6,7 @@
 use snapdisk_format::VolumeId;
 use snapdisk_format::keys::get_snapshot_copy_key;
 use snapdisk_format::manifest::Manifest;
-use snapdisk_store::Store;
+use snapdisk_store::{ETag, Store};
 
 use crate::error::ObjectError;
 use crate::records::{
@@ -44,17 +44,33 @@ pub async fn attempt_snapshot_copy(store: &Store, stored: &Manifest) {
 
 /// Makes the copy at least as new as `manifest`, which must have been stored.
 pub async fn save_snapshot_copy(store: &Store, manifest: &Manifest) -> Result<(), ObjectError> {
+    replace_snapshot_copy(store, manifest, None).await.map(drop)
+}
+
+/// Like [`save_snapshot_copy`], but returns the ETag if it has written the copy. With the result for
+/// an earlier version as `known_etag`, it needs no read.
+pub(crate) async fn replace_snapshot_copy(
+    store: &Store,
+    manifest: &Manifest,
+    known_etag: Option<&ETag>,
+) -> Result<Option<ETag>, ObjectError> {
     let &Manifest { id, version, .. } = manifest;
     let key = get_snapshot_copy_key(id);
+    if known_etag.is_some()
+        && let Ok(SwapOutcome::Applied(copy)) =
+            swap_record(store, &key, known_etag, manifest.create_snapshot_copy()).await
+    {
+        return Ok(Some(copy.etag));
+    }
     loop {
         let etag = match read_listed_copy(store, &key).await {
-            Ok(Some(copy)) if copy.version >= version => return Ok(()),
+            Ok(Some(copy)) if copy.version >= version => return Ok(None),
             // With an equal `last_snapshot_id`, no delayed copy of a version in between differs.
             Ok(Some(copy))
                 if copy.last_snapshot_id == manifest.last_snapshot_id
                     && have_equal_snapshots(&copy, manifest) =>
             {
-                return Ok(());
+                return Ok(None);
             }
             Ok(copy) => copy.map(|copy| copy.etag),
             Err(error @ ObjectError::Corrupt { .. }) => {
@@ -64,7 +80,7 @@ pub async fn save_snapshot_copy(store: &Store, manifest: &Manifest) -> Result<()
             Err(error) => return Err(error),
         };
         match swap_record(store, &key, etag.as_ref(), manifest.create_snapshot_copy()).await {
-            Ok(SwapOutcome::Applied(_)) => return Ok(()),
+            Ok(SwapOutcome::Applied(copy)) => return Ok(Some(copy.etag)),
             Ok(SwapOutcome::Superseded(_)) => {}
             // Another collector has deleted the copy of a tombstone.
             Err(ObjectError::Missing { .. }) if etag.is_some() => {}

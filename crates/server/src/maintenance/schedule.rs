@@ -218,8 +218,7 @@ impl SnapshotScheduler {
     }
 
     /// Returns the successor of `manifest` with `edit` and `record`, if the volume is ownerless and
-    /// neither manifest differs from the collected one in a root. That collection has saved the copy
-    /// of the snapshots, which therefore has all of their contents and needs no update.
+    /// neither manifest differs from the collected one in a root.
     pub fn plan_unchanged_commit(
         &self,
         manifest: &Manifest,

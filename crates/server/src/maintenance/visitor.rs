@@ -150,11 +150,12 @@ impl VolumeVisitor {
         {
             known_version.take_if(|known| !known.matches_manifest(&manifest));
             if known_version.is_none() {
-                limiter.add_cost(1);
+                // The version record, and the copy of the snapshots.
+                limiter.add_cost(2);
                 known_version = KnownVersion::read_version(store, &manifest).await?;
             }
             if let Some(version) = known_version.take() {
-                limiter.add_cost(2);
+                limiter.add_cost(3);
                 known_version =
                     self.scheduler.commit_unchanged(&manifest, next.clone(), version).await?;
                 committed = known_version.is_some().then_some(next);

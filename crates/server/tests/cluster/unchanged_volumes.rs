@@ -68,7 +68,7 @@ async fn restart_server(cluster: &mut Cluster) {
 }
 
 #[test]
-fn night_costs_at_most_four_requests_for_an_unchanged_volume() {
+fn night_costs_at_most_five_requests_for_an_unchanged_volume() {
     run_seed(0, 2, 0, shorten_days, async |cluster| {
         let idle_counts = count_daily_requests(cluster, 3).await;
         create_written_volumes(cluster, VOLUME_COUNT).await;
@@ -79,7 +79,7 @@ fn night_costs_at_most_four_requests_for_an_unchanged_volume() {
         let counts: [f64; 4] =
             std::array::from_fn(|index| (counts[index] - idle_counts[index]) / VOLUME_COUNT as f64);
         println!("GET, PUT, LIST and DELETE requests for each volume and night: {counts:.2?}");
-        assert!(counts.iter().sum::<f64>() <= 4.0);
+        assert!(counts.iter().sum::<f64>() <= 5.0);
         let created_count = cluster.get_event_count("scheduled_snapshot_created") - initial_count;
         assert!(created_count.abs_diff(30 * VOLUME_COUNT as u64) <= 10, "{created_count}");
         for index in 0..VOLUME_COUNT {
@@ -200,6 +200,20 @@ fn scheduled_snapshots_of_an_unchanged_volume_do_not_hide_a_rollback() {
         assert!(read_manifest(&cluster.store, id).await.unwrap_err().is_damage());
         let copy = read_snapshot_source(&cluster.store, id).await.unwrap();
         assert!(copy.snapshots.iter().any(|snapshot| snapshot.name == "manual"));
+    });
+}
+
+#[test]
+fn scheduled_snapshots_of_an_unchanged_volume_outlast_its_manifest() {
+    run_seed(0, 1, 0, shorten_days, async |cluster| {
+        create_written_volumes(cluster, 1).await;
+        cluster
+            .wait_until(async || cluster.get_event_count("unchanged_volume_snapshotted") >= 5)
+            .await;
+        let manifest = cluster.read_manifest("v0").await;
+        cluster.store.delete(&[get_manifest_key(manifest.id)]).await.unwrap();
+        let copy = read_snapshot_source(&cluster.store, manifest.id).await.unwrap();
+        assert_eq!(copy.snapshots, Vec::from_iter(manifest.iterate_visible_snapshots().cloned()));
     });
 }
 
