@@ -3,7 +3,7 @@
 use futures::future::try_join_all;
 use snapdisk_api::{
     CreateSnapshotRequest, ErrorCode, MAX_REQUEST_DELAY, PageRequest, RequestContext, RequestId,
-    VolumeFilter,
+    ResizeVolumeRequest, VolumeFilter,
 };
 use snapdisk_server::Server;
 
@@ -66,5 +66,29 @@ fn usage_counts_the_reads_that_are_in_flight_during_a_move() {
         let read_count = cluster.nodes[0].call(list).await.unwrap().items[0].io.read_count;
         assert!(read_count >= expected_count, "the usage omits reads");
         assert_eq!(read_count, expected_count);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the awaited peers are named only after the client has given up")]
+fn error_names_the_awaited_peers_within_the_last_attempt_of_the_cli() {
+    const LAST_ATTEMPT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(40);
+    run_cluster(3, async |cluster| {
+        let client = cluster.connect_new_volumes(0, 1).await.remove(0);
+        for value in 1..=3 {
+            client.write(0, create_block(value)).await.unwrap();
+            client.read(0, BLOCK_BYTES).await.unwrap();
+            cluster.sleep(1.0).await;
+        }
+        cluster.add_snapshot("v0", "saved").await;
+        cluster.nodes.iter().for_each(|node| node.process.pause());
+        let node = cluster.start_node(3).await;
+        cluster.sleep(6.0).await;
+        let (start, request) = (cluster.runtime.now(), ResizeVolumeRequest { size_bytes: 2 << 30 });
+        let call = async |it: Server| it.volumes.resize_volume(RequestId(1), "v0", request).await;
+        let error = node.call(call).await.unwrap_err();
+        assert!(error.message.contains("server-0"), "{error}");
+        let is_late = cluster.runtime.now() - start > LAST_ATTEMPT_TIMEOUT;
+        assert!(!is_late, "the awaited peers are named only after the client has given up");
     });
 }
