@@ -19,7 +19,7 @@ each, all due for another. The servers had just started, with `--idle-request-ra
 - The first row includes 8 GETs for the four processes' reads of all manifests. It and the third row exclude the servers' idle requests.
 - The million took 3.3 GiB in the store. A server's RSS went from 46 to 145 MiB for its 250,000, and was then level. The unoptimized build took 1,000 snapshots a second.
 - No volume of the million was written to. The changes below were measured only together.
-- The third row is `night_costs_at_most_four_requests_for_an_unchanged_volume`.
+- The third row is `night_costs_at_most_five_requests_for_an_unchanged_volume`, before [the copy of the snapshots returned](lost-manifest-hid-scheduled-snapshots.md).
 
 ## The snapshot of an unchanged volume
 

@@ -20,7 +20,8 @@ and survives a restored bucket as any revocation does.
 **Test.** `credentials_of_a_deleted_tenant_do_not_cover_a_new_tenant_of_that_name`.
 
 **Cost.** Such a creation waits 2.5 s, for the other servers to read the settings. Each reused name takes one of the 10,000 revoked names. An authority whose clock is behind
-issues revoked credentials for as long; the error names the cause. Servers of the previous release ignore the entry.
+issues revoked credentials for as long; the error names the cause. So it does for a credential of the previous release, which
+an independent test, by a model, had shown to be refused with a false one. Servers of the previous release ignore the entry.
 
 **Volumes.** A grant by name still covers a new volume of that name. That is its purpose: a prefix such as `team-a-*` exists to cover volumes that are created later,
 and a host's credential has to survive the replacement of its volume. Customers that must not share names need tenants.

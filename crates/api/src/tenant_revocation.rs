@@ -37,13 +37,15 @@ impl Grant {
         }
         let tenant = self.tenant.as_ref()?;
         let time = list_tenant_revocations(revoked_names, &tenant.name).into_iter().max()?;
-        (tenant.issued_at_unix_milliseconds <= time).then(|| {
-            format!(
-                "credential {:?} is revoked, because tenant {} was deleted and then created again \
-                 after its issue",
-                self.name, tenant.name
-            )
-        })
+        let cause = match tenant.issued_at_unix_milliseconds {
+            0 => ", and the credential has no time of issue; issue it again with this release",
+            issue_time if issue_time <= time => " after its issue",
+            _ => return None,
+        };
+        Some(format!(
+            "credential {:?} is revoked, because tenant {} was deleted and then created again{cause}",
+            self.name, tenant.name
+        ))
     }
 }
 
@@ -57,12 +59,14 @@ mod tests {
         let [tenant, other] = ["a", "b"].map(|last| "t".repeat(127) + last);
         let entry = format_tenant_revocation(&tenant, u64::MAX - 1);
         assert_eq!(validate_name("credential", &entry), Ok(()));
-        let is_revoked = |tenant: &str, time| {
+        let describe_revocation = |tenant: &str, time| {
             let grant = Grant::new("host", Access::Read, Vec::new()).unwrap();
             let grant = grant.limit_to_tenant(tenant, Vec::new()).unwrap().with_issue_time(time);
-            grant.describe_revocation(&[entry.clone()].into()).is_some()
+            grant.describe_revocation(&[entry.clone()].into())
         };
-        assert!(is_revoked(&tenant, 0) && is_revoked(&tenant, u64::MAX - 1));
-        assert!(!is_revoked(&tenant, u64::MAX) && !is_revoked(&other, 0));
+        assert!(describe_revocation(&tenant, 0).unwrap().contains("has no time of issue"));
+        assert!(describe_revocation(&tenant, u64::MAX - 1).unwrap().ends_with("after its issue"));
+        assert_eq!(describe_revocation(&tenant, u64::MAX), None);
+        assert_eq!(describe_revocation(&other, 0), None);
     }
 }
