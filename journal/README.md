@@ -416,6 +416,7 @@ Each topic lists its basic designs first.
 - [The mutations did not compile, and many were rarely detected](undetected-mutations.md)
 - [Cases that no test covered](untested-cases.md)
 - [Two seeds exceeded the latency limit without a fault](latency-limit-of-the-simulator.md)
+- [Agents, handovers and backups in the fault test](agents-and-backups-in-the-fault-test.md)
 
 ## Structure and reviews
 

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use cluster::{Cluster, declare_unreliable_disks_lost};
 use load::{Endpoints, Load};
-pub use options::{DurabilityMix, Options};
+pub use options::{DurabilityMix, Options, Phase};
 use process::Launcher;
 pub use record::{Report, start_recording};
 
@@ -29,7 +29,7 @@ pub async fn run_fault_test(options: &Options) -> Result<Report> {
         } else {
             let endpoints = Endpoints::discover(options.api.clone()).await?;
             let end = Instant::now() + options.duration;
-            let load = Load::new(endpoints, options.durability, &launcher, &report, end)?;
+            let load = Load::new(endpoints, options, &launcher, &report, end)?;
             load.run(options.volumes).await?;
             load.verify_store().await
         }
@@ -49,7 +49,7 @@ async fn run_with_own_cluster(
 ) -> Result<()> {
     let mut cluster = Cluster::start(launcher, options).await?;
     let end = Instant::now() + options.duration;
-    let load = Load::new(cluster.get_endpoints(), options.durability, launcher, report, end)?;
+    let load = Load::new(cluster.get_endpoints(), options, launcher, report, end)?;
     let operator = declare_unreliable_disks_lost(
         cluster.get_endpoints().api_urls,
         cluster.list_damage_flags(),

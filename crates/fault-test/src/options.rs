@@ -26,6 +26,19 @@ impl DurabilityMix {
     }
 }
 
+/// A kind of load on one volume, which lasts for some seconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Phase {
+    /// Clients of the servers
+    Plain,
+    /// Clients of `snapdisk attach`
+    Gateway,
+    /// Clients of two host agents, which hand the volume over to each other
+    Migration,
+    /// Clients of the servers, and then backups, a prune and a restore
+    Backup,
+}
+
 #[derive(clap::Args)]
 pub struct Options {
     /// The `snapdisk` binary
@@ -46,6 +59,9 @@ pub struct Options {
     /// The durability class of the volumes
     #[arg(long, value_name = "CLASS", default_value = "store")]
     pub durability: DurabilityMix,
+    /// The kinds of load, which alternate on each volume
+    #[arg(long, value_delimiter = ',', default_value = "plain,gateway,migration,backup")]
+    pub phases: Vec<Phase>,
     /// Only move volumes and drain and restart servers, which must lose no write and change no token
     #[arg(long, conflicts_with = "api")]
     pub planned: bool,

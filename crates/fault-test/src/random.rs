@@ -17,7 +17,7 @@ pub fn draw_duration(max: Duration) -> Duration {
 }
 
 /// Returns every item once in each cycle, in random order, so that a short run has all of them.
-pub fn cycle_shuffled<T: Copy>(items: &'static [T]) -> impl FnMut() -> T {
+pub fn cycle_shuffled<T: Copy>(items: &[T]) -> impl FnMut() -> T {
     let mut remaining = Vec::new();
     move || {
         if remaining.is_empty() {

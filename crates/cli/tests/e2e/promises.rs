@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use snapdisk_fault_test::{DurabilityMix, Options, run_fault_test, start_recording};
+use snapdisk_fault_test::{DurabilityMix, Options, Phase, run_fault_test, start_recording};
 
 use crate::harness::get_repository;
 
@@ -17,6 +17,10 @@ const REQUIRED_COUNTERS: [&str; 7] = [
 ];
 
 async fn expect_promises(configure: impl FnOnce(&mut Options), extra_counters: &[&str]) {
+    expect_counters(configure, &[&REQUIRED_COUNTERS, extra_counters].concat()).await;
+}
+
+async fn expect_counters(configure: impl FnOnce(&mut Options), counter_prefixes: &[&str]) {
     // The directory is kept if the test fails, since a run cannot be replayed.
     let output_directory = tempfile::tempdir().unwrap().keep();
     start_recording(&output_directory).unwrap();
@@ -27,6 +31,7 @@ async fn expect_promises(configure: impl FnOnce(&mut Options), extra_counters: &
         volumes: 4,
         servers: 3,
         durability: DurabilityMix::Store,
+        phases: vec![Phase::Plain, Phase::Gateway],
         planned: false,
         upgrade_from: None,
         api: Vec::new(),
@@ -36,7 +41,7 @@ async fn expect_promises(configure: impl FnOnce(&mut Options), extra_counters: &
         Ok(report) => report.get_counters(),
         Err(error) => panic!("{error:#}\nsee {}", options.output_directory.display()),
     };
-    for prefix in REQUIRED_COUNTERS.iter().chain(extra_counters) {
+    for prefix in counter_prefixes {
         assert!(counters.keys().any(|name| name.starts_with(prefix)), "no {prefix}: {counters:#?}");
     }
     std::fs::remove_dir_all(&options.output_directory).unwrap();
@@ -50,6 +55,12 @@ async fn promises_hold_under_load_and_random_faults() {
 #[tokio::test(flavor = "multi_thread")]
 async fn promises_hold_for_both_classes_with_two_unreliable_replica_disks() {
     expect_promises(|options| options.durability = DurabilityMix::Mixed, &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn promises_hold_for_agents_handovers_and_backups_under_random_faults() {
+    let configure = |options: &mut Options| options.phases = vec![Phase::Migration, Phase::Backup];
+    expect_counters(configure, &["handovers", "verified_backups", "fault.server", "check"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

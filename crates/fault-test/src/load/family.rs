@@ -11,6 +11,7 @@ use snapdisk_workload::{CacheMode, Checker, Pattern, SnapshotKey, VolumeKey};
 use tokio::time::Instant;
 
 use super::Load;
+use crate::options::Phase;
 use crate::random::{cycle_shuffled, draw_duration, pick_item};
 
 const LIFETIME: Duration = Duration::from_secs(300);
@@ -91,12 +92,6 @@ pub struct Family<'a> {
     pub snapshots: Mutex<Vec<Snapshot>>,
 }
 
-#[derive(Clone, Copy, Debug)]
-enum Phase {
-    Plain,
-    Gateway,
-}
-
 impl<'a> Family<'a> {
     pub async fn create(load: &'a Load<'a>, worker_index: u16) -> Result<Self> {
         let pattern = pick_item(&[Pattern::HalfCompressible, Pattern::Incompressible]);
@@ -125,7 +120,7 @@ impl<'a> Family<'a> {
 
     pub async fn run(&self) -> Result<()> {
         let end = self.load.end.min(Instant::now() + LIFETIME);
-        let mut draw_phase = cycle_shuffled(&[Phase::Plain, Phase::Gateway]);
+        let mut draw_phase = cycle_shuffled(&self.load.phases);
         while Instant::now() < end {
             let (volume, phase) = (pick_item(&self.volumes.lock()), draw_phase());
             let result = self.run_phase(&volume, phase).await;
@@ -149,12 +144,16 @@ impl<'a> Family<'a> {
         let end = Instant::now() + MIN_PHASE_DURATION + draw_duration(MAX_EXTRA_PHASE_DURATION);
         let clients = async {
             match phase {
-                Phase::Plain => self.run_plain_clients(volume, end).await,
+                Phase::Plain | Phase::Backup => self.run_plain_clients(volume, end).await,
                 Phase::Gateway => self.run_gateways(volume, end).await,
+                Phase::Migration => Box::pin(self.run_migrations(volume, end)).await,
             }
         };
         tokio::try_join!(clients, self.run_administrator(volume, end))?;
         self.verify_content(volume).await?;
+        if phase == Phase::Backup {
+            Box::pin(self.verify_backups(volume)).await?;
+        }
         if rand::random_bool(RESTORE_PROBABILITY) {
             self.restore_volume(volume).await?;
         }

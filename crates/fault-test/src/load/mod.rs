@@ -1,10 +1,13 @@
 //! Clients and administrators, whose every reply is checked. They know only the cluster's addresses.
 
 mod admin;
+mod agent;
+mod backup;
 mod capture;
 mod family;
 mod gateway;
 mod gateway_restarts;
+mod migration;
 mod plain;
 mod refusals;
 mod replication;
@@ -24,7 +27,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::family::Family;
 use crate::fault_times::FaultTimes;
-use crate::options::DurabilityMix;
+use crate::options::{DurabilityMix, Options, Phase};
 use crate::process::Launcher;
 use crate::random::pick_item;
 use crate::record::Report;
@@ -63,6 +66,7 @@ impl Endpoints {
 pub struct Load<'a> {
     endpoints: Endpoints,
     durability: DurabilityMix,
+    phases: Vec<Phase>,
     /// One for each order of the endpoints, so that every server gets calls.
     api_clients: Vec<Client>,
     launcher: &'a Launcher,
@@ -78,7 +82,7 @@ pub struct Load<'a> {
 impl<'a> Load<'a> {
     pub fn new(
         endpoints: Endpoints,
-        durability: DurabilityMix,
+        options: &Options,
         launcher: &'a Launcher,
         report: &'a Report,
         end: Instant,
@@ -94,7 +98,8 @@ impl<'a> Load<'a> {
         let volume_names = Mutex::default();
         Ok(Self {
             endpoints,
-            durability,
+            durability: options.durability,
+            phases: options.phases.clone(),
             api_clients,
             launcher,
             report,
