@@ -373,6 +373,7 @@ Each topic lists its basic designs first.
 - [During an upgrade from 0.1.0, a socket kept its name across another writer](socket-name-during-upgrade.md) (superseded)
 - [During an upgrade, a young snapshot request lacked a write](young-request-during-an-upgrade.md) (superseded)
 - [Format version 5](format-version-5.md)
+- [New refusals shifted the encoding of the old ones](new-refusals-shifted-the-encoding.md)
 
 ## Fleet and release measurements
 

@@ -171,6 +171,7 @@ pub struct OpenedSnapshot {
     pub hold: SnapshotHold,
 }
 
+/// A link encodes a variant by its index, so a new one goes last.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     #[error("the server does not own the volume")]
@@ -179,18 +180,18 @@ pub enum Refusal {
     TokenChanged,
     #[error("the attachment has ended")]
     AttachmentEnded,
-    /// Only for a [`HandoverTrigger`] other than a write.
-    #[error("the handover waits for a write")]
-    HandoverDeferred,
-    /// Only for [`HandoverTrigger::Write`].
-    #[error("the source has continued to write since the incoming gateway received its write")]
-    SourceContinued,
     /// Another server, or a later attempt, may succeed.
     #[error("{0}")]
     Unavailable(String),
     /// No retry will succeed.
     #[error("{0}")]
     Rejected(String),
+    /// Only for a [`HandoverTrigger`] other than a write.
+    #[error("the handover waits for a write")]
+    HandoverDeferred,
+    /// Only for [`HandoverTrigger::Write`].
+    #[error("the source has continued to write since the incoming gateway received its write")]
+    SourceContinued,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -301,5 +302,18 @@ mod tests {
         assert_eq!(decode_message::<Progress>(&encode_message(&opened)).unwrap(), progress);
         let expected = Opened { progress, applied_hash: None };
         assert_eq!(decode_message::<Opened>(&encode_message(&progress)).unwrap(), expected);
+    }
+
+    #[test]
+    fn refusals_keep_the_indexes_of_earlier_releases() {
+        let refusals = [
+            Refusal::NotOwner,
+            Refusal::TokenChanged,
+            Refusal::AttachmentEnded,
+            Refusal::Unavailable(String::new()),
+            Refusal::Rejected(String::new()),
+        ];
+        let indexes = refusals.map(|refusal| postcard::to_io(&refusal, Vec::new()).unwrap()[0]);
+        assert_eq!(indexes, [0, 1, 2, 3, 4]);
     }
 }
