@@ -29,3 +29,9 @@ In 24 seeds of the faster test at `be673aa`, the longest commit exceeded 40 s in
 in two seeds, so a change that shifts its seed can fail it.
 
 A slow server also kept its volumes, until [rebalancing measured lateness](placement-by-load.md).
+
+## The longest commit no longer exceeds its limit
+
+`no_commit_starves_on_shards_that_an_outage_has_saturated` was an expected failure, since a quarter of the seeds had a commit of over 40 s. After the fixes of
+[paused moves](pauses-in-an-outage.md) and the others of format version 5, none of the seeds 0 to 63 has one: the longest commits took 31.9 to 38.9 s. Which change did that was not isolated.
+The test now requires that limit, with the same 16 seeds.

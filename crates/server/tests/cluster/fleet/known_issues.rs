@@ -39,9 +39,7 @@ fn commits_end_soon_after_an_outage_of_slow_shards() {
     assert!(skipped_count.get() < 4, "the shards are too slow for the load in half of the seeds");
 }
 
-/// A quarter of the seeds show it, and any change of the code changes which ones.
 #[test]
-#[should_panic(expected = "a commit outlasted the outage of 30 s by over 10 s")]
 fn no_commit_starves_on_shards_that_an_outage_has_saturated() {
     for seed in 0..16 {
         create_saturated_fleet().run_seeded_events(seed, &SATURATION_EVENTS, |outcomes| {
