@@ -34,10 +34,13 @@ The first version compared each record's packs with a listing. That finds a lost
 |---|---|
 | Verify the newest backup | The whole backup |
 | A checksum of each pack in its record | One increment, but all on one server, and nothing for the backups of version 4 |
-| **Verify what the oldest superseding backup does not share with the oldest removed one** | One increment, on all servers. A damaged object that both share makes the removed one no better. |
+| **Verify what the oldest superseding backup does not share with each removed one** | One increment, on all servers. A damaged block that both need makes the removed one no better. [The first version](bugs-in-the-fixes-of-backups.md) skipped too much. |
 
 If that backup is damaged, its successors have inherited the damage, and trying each would read more with every prune. So only the newest is tried next, which passes after a `--full`.
 
-**Cost.** A prune that removes a backup reads about what one backup wrote, and all of a full one. In `prune_reads_no_pack_that_the_removed_backups_share`, it reads less than an eighth of a volume of which 2% changed.
+**Cost.** A prune that removes a backup reads about what one backup wrote, and the sources of its new forks. It reads all of a full backup, and of the successor of more than four. In `prune_reads_no_pack_that_the_removed_backups_share`, it reads less than an eighth of a volume of which 2% changed.
 
 **Tests.** `crates/server/tests/cluster/backups/previous_release.rs` uses a location and a bucket that the released program wrote. `clusters_of_this_and_the_previous_release_share_a_location` runs both programs.
+
+The simulator ends each seed that has backups with an overlap or with damage, and requires that `--keep 1` leaves the newest restorable backup. With the order of completion again
+(`backup-supersedes-overlapping-backup`), 2 of 60 seeds failed that check. Without the verification (`prune-trusts-unread-successor`), 6 of 340 did.

@@ -54,12 +54,14 @@ impl Catalog {
 
     /// Does nothing if the run has ended, since a prune may then have deleted its objects.
     ///
-    /// A full backup ends its cluster's incremental runs. They build on the backups whose damage it
-    /// may repair, and the backup that completes last is the next base.
+    /// A full backup ends the incremental runs of which it has all volumes, and so all progress. They build
+    /// on the backups whose damage it may repair, and the backup that completes last is the next base.
     pub fn complete_run(&mut self, backup: &Backup, is_full: bool) {
         if self.is_run_open(backup.number) {
-            let is_outdated =
-                |run: &Run| is_full && !run.is_full && run.scope.cluster == backup.scope.cluster;
+            let is_covered = |scope: Scope| {
+                backup.scope == scope || backup.scope == Scope { selection: None, ..scope }
+            };
+            let is_outdated = |run: &Run| is_full && !run.is_full && is_covered(run.scope);
             self.open_runs.retain(|run| run.number != backup.number && !is_outdated(run));
             self.backups.push(backup.clone());
         }

@@ -254,6 +254,9 @@ impl Coordinator<'_> {
         }
         bases.retain(|_, base| !damaged_records.contains_key(&base.record));
         run_records.retain(|_, record| !damaged_records.contains_key(record));
+        // A backup that has opened after this run has the whole volume, and may be the repair of its base.
+        let is_later = |base: &IndexEntry| base.name.is_some() && base.record.get_run() > run;
+        run_records.retain(|id, _| !bases.get(id).is_some_and(is_later));
         let mut fork_sources = BTreeMap::<VolumeId, BTreeSet<SnapshotId>>::new();
         for origin in levels.iter().flatten().filter_map(|id| scan.volumes[id].origin) {
             fork_sources.entry(origin.volume).or_default().insert(origin.snapshot);

@@ -15,12 +15,14 @@ use crate::format::{
 };
 use crate::list::select_volumes;
 use crate::location::{Access, LocationClient};
-use crate::retention::{Expiry, RetentionPlanner, RetentionPolicy};
+use crate::retention::{Expiry, RetentionPlan, RetentionPlanner, RetentionPolicy};
 use crate::schedule_record::read_scheduled_keep;
 use crate::verify::verify_volumes;
 
 /// A run without a new attempt for this long is ended. If it is still running, it starts again.
 const RUN_TIMEOUT_SECONDS: u64 = 7 * 24 * 3600;
+/// The successor of more backups is verified whole, instead of once for each.
+const MAX_COMPARED_BACKUP_COUNT: usize = 4;
 
 pub async fn prune_backups(
     context: &Context,
@@ -96,18 +98,19 @@ struct Pruner<'a> {
     planner: RetentionPlanner<'a>,
     dispatcher: Dispatcher<'a>,
     /// The indexes of a remaining and a removed backup, of which the first is no more damaged.
-    verified_pairs: BTreeSet<[u64; 2]>,
+    verified_pairs: BTreeSet<(u64, Option<u64>)>,
     report: PruneBackupsReport,
 }
 
 impl Pruner<'_> {
-    /// Returns the resulting catalog. It reads the remaining backups first, so a failure removes none.
+    /// Returns the resulting catalog. It reads the remaining backups first, so that `keep` removes none if
+    /// that fails.
     async fn remove_entries(&mut self) -> Result<Catalog, ApiError> {
         let (location, request, cluster) = (self.location, self.request, self.scheduling_cluster);
         let mut policy =
             RetentionPolicy { removed_ids: &request.backups, keep: request.keep, cluster };
         let mut removed = BTreeSet::new();
-        let catalog = loop {
+        let (catalog, unreadable_backups) = loop {
             let (stored, etag) = match request.dry_run {
                 true => (location.read_catalog().await?, None),
                 false => {
@@ -115,14 +118,15 @@ impl Pruner<'_> {
                 }
             };
             let mut numbers = select_runs(&stored, request, self.context.get_unix_seconds())?;
-            let selected = self.select_backups(&stored, &policy).await;
+            let plan = self.plan_removal(&stored, &policy).await;
             // A concurrent prune deletes the objects of the backups that it has dropped.
-            let has_damage =
-                selected.is_err() || !self.planner.list_damaged_backups(&stored).is_empty();
+            let has_damage = !plan.as_ref().is_ok_and(|plan| plan.unreadable_backups.is_empty())
+                || !self.planner.list_damaged_backups(&stored).is_empty();
             if has_damage && has_dropped_backup(&stored, &location.read_catalog().await?) {
                 continue;
             }
-            numbers.extend(selected?);
+            let RetentionPlan { removed_ids, unreadable_backups, .. } = plan?;
+            numbers.extend(removed_ids);
             // A change of the schedule after this read fences the catalog, so the swap then fails.
             if cluster.is_some() {
                 let keep = read_scheduled_keep(&self.context.store, &request.location).await?;
@@ -133,11 +137,19 @@ impl Pruner<'_> {
             let mut next = stored.clone();
             next.remove_entries(|number| numbers.contains(&number));
             removed.extend(numbers);
-            let Some(etag) = etag.filter(|_| next != stored) else { break next };
-            if location.swap_catalog(Some(&etag), &mut next).await? {
-                break next;
+            let etag = etag.filter(|_| next != stored);
+            if etag.is_none() || location.swap_catalog(etag.as_ref(), &mut next).await? {
+                break (next, unreadable_backups);
             }
         };
+        if let Some(error) = unreadable_backups.values().next() {
+            let ids = Vec::from_iter(unreadable_backups.keys().map(u64::to_string)).join(" ");
+            let message = format!(
+                "the prune deletes no object, and removes only backups that it names, until these \
+                 unreadable ones are removed: {ids} ({error})"
+            );
+            return Err(ApiError::new(ErrorCode::DataLoss, message));
+        }
         // A swap with a conflict may or may not have removed its entries.
         let live = BTreeSet::from_iter(catalog.iterate_live_backups().map(|it| it.number));
         removed.retain(|number| !live.contains(number) && !catalog.is_run_open(*number));
@@ -148,50 +160,74 @@ impl Pruner<'_> {
         Ok(catalog)
     }
 
-    async fn select_backups(
+    async fn plan_removal(
         &mut self,
         catalog: &Catalog,
         policy: &RetentionPolicy<'_>,
-    ) -> Result<BTreeSet<RunNumber>, ApiError> {
-        let plan = self.planner.select_backups(catalog, policy).await?;
-        for expiry in plan.expiries.into_values() {
+    ) -> Result<RetentionPlan, ApiError> {
+        let mut plan = self.planner.select_backups(catalog, policy).await?;
+        for expiry in std::mem::take(&mut plan.expiries).into_values() {
             self.verify_successor(expiry).await?;
         }
-        Ok(plan.removed_ids)
+        Ok(plan)
     }
 
-    /// Fails unless a successor is intact in all that it does not share with the removed backups. A
-    /// listing shows no altered byte, and so each prune reads about what one backup has transferred.
+    /// Fails unless a successor is intact wherever one of the removed backups is. A listing shows no
+    /// altered byte, so this reads what the successor does not share with each of them.
     async fn verify_successor(&mut self, expiry: Expiry) -> Result<(), ApiError> {
-        let Expiry { oldest_removed, successors } = expiry;
-        let get_pair = |successor: &Backup| [successor.index_id, oldest_removed.index_id];
-        if successors.iter().any(|it| self.verified_pairs.contains(&get_pair(it))) {
-            return Ok(());
-        }
-        let entries = match self.location.read_object(&oldest_removed.get_index_key()).await {
-            Err(error) if error.is_damage() => Vec::new(),
-            result => result.map(|index: Index| index.volumes)?,
+        let bases = match expiry.removed_backups.len() {
+            ..=MAX_COMPARED_BACKUP_COUNT => Vec::from_iter(expiry.removed_backups.iter().map(Some)),
+            _ => vec![None],
         };
-        let bases = entries.into_iter().map(|it| (it.record.get_volume(), it.record)).collect();
         let mut result = Ok(());
-        for successor in &successors {
-            let id = successor.number;
-            let selection = select_volumes(self.location, Some(id), &[]).await?;
-            let report = verify_volumes(&mut self.dispatcher, &selection, &bases).await?;
-            let Some(Problem { volume, message, is_unverified }) = report.problems.first() else {
-                self.verified_pairs.insert(get_pair(successor));
-                return Ok(());
-            };
-            let cause = format!(
-                "no backup was removed, since volume {volume} of backup {id} cannot be read: {message}"
-            );
-            if *is_unverified {
-                return Err(ApiError::new(ErrorCode::Unavailable, cause));
+        for successor in &expiry.successors {
+            result = Ok(());
+            for &base in &bases {
+                if result.is_ok() {
+                    result = self.verify_changes(successor, base).await;
+                }
             }
-            let message = format!("{cause}; run `snapdisk backup create --full`");
-            result = Err(ApiError::new(ErrorCode::DataLoss, message));
+            if !result.as_ref().is_err_and(|error| error.code == ErrorCode::DataLoss) {
+                break;
+            }
         }
         result
+    }
+
+    /// Verifies what `backup` does not share with `base`.
+    async fn verify_changes(
+        &mut self,
+        backup: &Backup,
+        base: Option<&Backup>,
+    ) -> Result<(), ApiError> {
+        let pair = (backup.index_id, base.map(|base| base.index_id));
+        if self.verified_pairs.contains(&pair) {
+            return Ok(());
+        }
+        let mut entries = Vec::new();
+        if let Some(base) = base {
+            match self.location.read_object::<Index>(&base.get_index_key()).await {
+                Err(error) if error.is_damage() => {}
+                result => entries = result?.volumes,
+            }
+        }
+        let bases = entries.into_iter().map(|it| (it.record.get_volume(), it.record)).collect();
+        let id = backup.number;
+        let selection = select_volumes(self.location, Some(id), &[]).await?;
+        let report = verify_volumes(&mut self.dispatcher, &selection, bases).await?;
+        let Some(Problem { volume, message, is_unverified }) = report.problems.first() else {
+            self.verified_pairs.insert(pair);
+            return Ok(());
+        };
+        let cause = format!(
+            "no backup was removed, since volume {volume} of backup {id} cannot be read: {message}"
+        );
+        Err(match is_unverified {
+            true => ApiError::new(ErrorCode::Unavailable, cause),
+            false => {
+                ApiError::new(ErrorCode::DataLoss, cause + "; run `snapdisk backup create --full`")
+            }
+        })
     }
 
     async fn delete_garbage(&mut self, catalog: &Catalog, prefix: &str) -> Result<(), ApiError> {

@@ -12,7 +12,7 @@ use crate::dispatch::{
     Dispatcher, ReportProgress, TaskDistributor, describe_problem, validate_names,
 };
 use crate::family::plan_levels;
-use crate::format::Index;
+use crate::format::{Index, UNKNOWN_CLUSTER};
 use crate::list::{Selection, select_volumes};
 use crate::location::{Access, LocationClient};
 use crate::tasks::restore::{ReleaseTask, RestoreTask};
@@ -99,11 +99,16 @@ async fn read_settings(
     // A credential that was revoked after this backup must stay revoked too.
     let scope = selection.backup.scope;
     let mut later_backups = Vec::from_iter(selection.catalog.iterate_live_backups().rev());
-    later_backups.retain(|it| it.scope.cluster == scope.cluster);
+    let is_cluster_known = scope.cluster != UNKNOWN_CLUSTER;
+    later_backups.retain(|it| !is_cluster_known || it.scope.cluster == scope.cluster);
+    let has_common_volume = |index: &Index| {
+        index.volumes.iter().any(|it| selection.entries.contains_key(&it.record.get_volume()))
+    };
     let count = later_backups.iter().position(|it| it.number == selection.backup.number);
     later_backups.truncate(count.unwrap_or_default());
     for backup in later_backups {
         match location.read_object::<Index>(&backup.get_index_key()).await {
+            Ok(index) if !is_cluster_known && !has_common_volume(&index) => {}
             Ok(index) => {
                 settings.revoked_credentials.extend(index.settings.revoked_credentials);
                 break;

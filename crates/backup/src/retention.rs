@@ -30,11 +30,13 @@ pub(crate) struct RetentionPolicy<'a> {
 pub(crate) struct RetentionPlan {
     pub removed_ids: BTreeSet<RunNumber>,
     pub expiries: BTreeMap<Scope, Expiry>,
+    /// The remaining backups whose index or one of whose records is damaged.
+    pub unreadable_backups: BTreeMap<RunNumber, ObjectError>,
 }
 
 /// The backups that justify the removals of one scope by [`RetentionPolicy::keep`].
 pub(crate) struct Expiry {
-    pub oldest_removed: Backup,
+    pub removed_backups: Vec<Backup>,
     /// The oldest and the newest of the backups that supersede all removed ones, or the only one.
     pub successors: Vec<Backup>,
 }
@@ -68,7 +70,7 @@ impl<'a> RetentionPlanner<'a> {
         }
     }
 
-    /// Fails if an index or a record of a remaining backup is unreadable.
+    /// If a remaining backup is unreadable, the plan removes only [`RetentionPolicy::removed_ids`].
     pub async fn select_backups(
         &mut self,
         catalog: &Catalog,
@@ -88,18 +90,29 @@ impl<'a> RetentionPlanner<'a> {
                     let ends = [later.last(), later.first()].into_iter().flatten();
                     let mut successors = Vec::from_iter(ends.map(|it| it.backup.clone()));
                     successors.dedup();
-                    Expiry { oldest_removed: backup.clone(), successors }
+                    Expiry { removed_backups: Vec::new(), successors }
                 });
-                expiry.oldest_removed = backup.clone();
+                expiry.removed_backups.push(backup.clone());
             }
             if is_expired || is_named {
                 plan.removed_ids.insert(backup.number);
                 continue;
             }
-            let InspectedBackup { ordered, has_all_objects } = self.inspect_backup(backup).await?;
+            let InspectedBackup { ordered, has_all_objects } =
+                match self.inspect_backup(backup).await {
+                    Err(error) if error.is_damage() => {
+                        plan.unreadable_backups.insert(backup.number, error);
+                        continue;
+                    }
+                    result => result?,
+                };
             if has_all_objects && backup.omitted_volume_count == 0 && !backup.is_recovered() {
                 successors.push(ordered);
             }
+        }
+        if !plan.unreadable_backups.is_empty() {
+            plan.removed_ids.retain(|id| policy.removed_ids.contains(id));
+            plan.expiries.clear();
         }
         Ok(plan)
     }

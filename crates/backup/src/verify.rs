@@ -28,7 +28,7 @@ pub async fn verify_backup(
         location.run_until_outage(select_volumes(&location, request.backup, &names)).await?;
     let mut dispatcher =
         Dispatcher::new(distributor, &request.location, Access::Read, report_progress);
-    let mut report = verify_volumes(&mut dispatcher, &selection, &BTreeMap::new()).await?;
+    let mut report = verify_volumes(&mut dispatcher, &selection, BTreeMap::new()).await?;
     report.problems.extend(selection.list_omissions(&names));
     Ok(report)
 }
@@ -37,9 +37,15 @@ pub async fn verify_backup(
 pub(crate) async fn verify_volumes(
     dispatcher: &mut Dispatcher<'_>,
     selection: &Selection,
-    bases: &BTreeMap<VolumeId, RecordId>,
+    mut bases: BTreeMap<VolumeId, RecordId>,
 ) -> Result<VerifyBackupReport, ApiError> {
     let levels = plan_levels(&selection.selected, |id| selection.find_parent(id));
+    // A fork without a base may need any block of its parent, which is then read once for all forks.
+    for id in levels.iter().rev().flatten() {
+        if let Some(parent) = selection.find_parent(*id).filter(|_| !bases.contains_key(id)) {
+            bases.remove(&parent);
+        }
+    }
     dispatcher.start_progress(levels.iter().map(Vec::len).sum());
     let mut report = VerifyBackupReport {
         backup: selection.backup.describe_backup(),
@@ -52,7 +58,6 @@ pub(crate) async fn verify_volumes(
         let is_shared = |id: &VolumeId| bases.get(id) == Some(&selection.entries[id].record);
         let (shared, level): (Vec<_>, Vec<_>) = level.into_iter().partition(is_shared);
         dispatcher.add_completed_volumes(shared.len());
-        intact_volumes.extend(shared);
         // The forks of a damaged volume are verified in full, so that each affected one is named.
         let create_task = |id| {
             let parent = selection.find_parent(id).filter(|it| intact_volumes.contains(it));
@@ -68,8 +73,10 @@ pub(crate) async fn verify_volumes(
             match result {
                 Ok(verified_bytes) => {
                     report.verified_bytes += verified_bytes;
-                    intact_volumes.insert(id);
+                    intact_volumes.extend((!bases.contains_key(&id)).then_some(id));
                 }
+                // No fork depends on its ancestor's record.
+                Err(_) if !selection.selected.contains(&id) => {}
                 Err(error) => {
                     let name = selection.entries[&id].name.clone().unwrap_or(id.to_string());
                     let is_unverified = error.code != ErrorCode::DataLoss;

@@ -1,10 +1,10 @@
 //! Listings of the cluster's volumes, which the index alone does not give.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, stream};
 use snapdisk_api::Problem;
-use snapdisk_catalog::read_listed_manifest;
+use snapdisk_catalog::{is_name_reused, read_listed_manifest};
 use snapdisk_format::catalog::IndexEntry;
 use snapdisk_format::manifest::VolumeState;
 use snapdisk_records::{ObjectError, list_complete_index, read_manifest};
@@ -40,7 +40,26 @@ pub(crate) async fn list_all_volumes(
             Err(error) => problems.push(describe_problem(volume, error.into())),
         }
     }
-    Ok((entries, problems))
+    Ok((remove_superseded_entries(context, entries).await, problems))
+}
+
+/// Of several entries of one name, keeps the one of its name record. Another can be ready too, if the
+/// store had lost both of its keys when the name was used again.
+async fn remove_superseded_entries(context: &Context, entries: Vec<IndexEntry>) -> Vec<IndexEntry> {
+    let mut counts = BTreeMap::<String, usize>::new();
+    for entry in &entries {
+        *counts.entry(entry.name.clone()).or_default() += 1;
+    }
+    let select_entry = |entry: IndexEntry| {
+        let is_ambiguous = counts[&entry.name] > 1;
+        async move {
+            let is_superseded =
+                is_ambiguous && is_name_reused(&context.store, &entry).await == Ok(true);
+            (!is_superseded).then_some(entry)
+        }
+    };
+    let results = stream::iter(entries).map(select_entry).buffered(MAX_CONCURRENT_MANIFEST_READS);
+    results.filter_map(std::future::ready).collect().await
 }
 
 /// Ignores deleted and temporary volumes, and drafts. An unreadable volume counts.

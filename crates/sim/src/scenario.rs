@@ -24,7 +24,7 @@ pub async fn run_scenario(simulation: &Simulation, config: ScenarioConfig) {
     let etag_task = runtime.spawn(vary_etags(cluster.clone()));
     let operator_task = runtime.spawn(declare_unreliable_disks_lost(cluster.clone()));
     let workload = Workload::start(cluster.clone(), config.workload).await;
-    let has_backups = workload.start_backups();
+    let backup_plan = workload.start_backups();
     futures::join!(
         FaultInjector::inject_faults(cluster.clone(), config.faults, config.fault_duration),
         workload.run_second_cluster(config.fault_duration),
@@ -54,8 +54,8 @@ pub async fn run_scenario(simulation: &Simulation, config: ScenarioConfig) {
         require_progress(&cluster, "the rollback", workload.roll_back_bucket()).await;
         require_progress(&cluster, "verifying the rollback", workload.verify_volumes()).await;
     }
-    if has_backups {
-        require_progress(&cluster, "the restore of a backup", workload.restore_final_backup())
+    if let Some(plan) = backup_plan {
+        require_progress(&cluster, "the restore of a backup", workload.restore_final_backup(plan))
             .await;
     }
     require_progress(&cluster, "the collection", workload.delete_and_collect_volumes()).await;

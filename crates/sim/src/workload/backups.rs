@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use snapdisk_api::{
-    ApiError, BackupList, BackupLocation, BackupReport, CreateBackupRequest, ErrorCode, Problem,
-    PruneBackupsRequest, RestoreBackupRequest, VerifyBackupRequest,
+    ApiError, BackupInfo, BackupList, BackupLocation, BackupReport, CreateBackupRequest, ErrorCode,
+    Problem, PruneBackupsRequest, RestoreBackupRequest, VerifyBackupRequest,
 };
 use snapdisk_emulator::{DelayRange, FaultConfig};
 use snapdisk_server::Server;
@@ -30,14 +30,28 @@ fn is_missing_object(message: &str) -> bool {
     message.starts_with("object ") && message.ends_with("does not exist")
 }
 
+/// What a seed does to the location during its faults.
+#[derive(Clone, Copy)]
+pub struct BackupPlan {
+    has_prunes: bool,
+}
+
+impl BackupPlan {
+    /// A rebuilt catalog also lists a backup whose prune has not yet deleted its index.
+    fn must_be_intact(self, backup: &BackupInfo) -> bool {
+        !(self.has_prunes && backup.is_recovered)
+    }
+}
+
 impl Workload {
-    /// Returns whether this seed has backups.
-    pub fn start_backups(self: &Arc<Self>) -> bool {
+    /// Returns `None` if this seed has no backups.
+    pub fn start_backups(self: &Arc<Self>) -> Option<BackupPlan> {
         if !self.random.draw_bool(BACKUP_PROBABILITY) {
-            return false;
+            return None;
         }
         let can_corrupt_catalog = self.random.draw_bool(0.3);
-        for is_pruning in [false, false, true] {
+        let plan = BackupPlan { has_prunes: !can_corrupt_catalog || self.random.draw_bool(0.5) };
+        for is_pruning in [false, false].into_iter().chain(plan.has_prunes.then_some(true)) {
             let workload = self.clone();
             self.spawn_task(async move {
                 while workload.get_stage() == Stage::Faulty {
@@ -45,7 +59,7 @@ impl Workload {
                     workload.sleep_unless_stopping(gap).await;
                     match is_pruning {
                         true => workload.prune_once().await,
-                        false => workload.back_up_once().await,
+                        false => workload.back_up_once(plan).await,
                     };
                 }
             });
@@ -54,7 +68,7 @@ impl Workload {
             let workload = self.clone();
             self.spawn_task(async move { workload.corrupt_catalog_repeatedly().await });
         }
-        true
+        Some(plan)
     }
 
     /// A deletion would let a late duplicate of the first PUT roll the catalog back.
@@ -86,7 +100,7 @@ impl Workload {
         self.call_backups(async |server| server.backups.list_backups(&get_location()).await).await
     }
 
-    async fn back_up_once(&self) -> Option<()> {
+    async fn back_up_once(&self, plan: BackupPlan) -> Option<()> {
         let volume = self.random.pick_item(&self.state.lock().volumes);
         let request = CreateBackupRequest {
             location: get_location(),
@@ -109,9 +123,9 @@ impl Workload {
             Ok(report) => report.problems.into_iter().find(|it| !it.is_unverified)?.message,
             Err(error) => Some(error).filter(|it| it.code == ErrorCode::DataLoss)?.message,
         };
-        // A rebuilt catalog also lists a pruned backup whose index remains.
         let backups = self.list_backups().await?.backups;
-        let is_pruned = backups.iter().all(|backup| backup.id != id || backup.is_recovered);
+        let is_pruned =
+            backups.iter().all(|backup| backup.id != id || !plan.must_be_intact(backup));
         assert!(is_pruned, "backup {id} is damaged: {damage}");
         Some(())
     }
@@ -167,7 +181,7 @@ impl Workload {
 
     /// Backs up the idle volumes on top of the earlier backups, deletes them, and restores them. The
     /// checker then expects the same content as before.
-    pub async fn restore_final_backup(&self) {
+    pub async fn restore_final_backup(&self, plan: BackupPlan) {
         let bucket = &self.cluster.backup_bucket;
         let healthy = FaultConfig::with_latency(self.cluster.config.store.latency);
         // The prune reads the catalog before the run opens, and lists the objects of that run.
@@ -190,7 +204,9 @@ impl Workload {
         let final_id = Some(self.back_up_all_volumes().await);
         let list =
             self.finish_call(async |it| it.backups.list_backups(&get_location()).await).await;
-        for id in list.backups.iter().filter(|it| !it.is_recovered).map(|backup| Some(backup.id)) {
+        for id in
+            list.backups.iter().filter(|it| plan.must_be_intact(it)).map(|backup| Some(backup.id))
+        {
             let report = self.finish_call(|server| async move {
                 let request =
                     VerifyBackupRequest { location: get_location(), backup: id, volumes: vec![] };

@@ -94,3 +94,20 @@ fn backup_names_a_tenant_whose_quotas_are_unreadable() {
         assert_eq!(list_names(&report.problems), ["quotas of tenant acme"]);
     });
 }
+
+#[test]
+fn volume_that_has_lost_its_name_does_not_displace_the_next_one_of_that_name() {
+    run_cluster(1, async |cluster| {
+        cluster.create_volume("a").await;
+        for generation in 1..4 {
+            for prefix in ["names/", "index/"] {
+                let keys = cluster.objects.list_objects(prefix).into_iter().map(|it| it.key);
+                cluster.objects.delete(&Vec::from_iter(keys)).await.unwrap();
+            }
+            cluster.create_volume("a").await;
+            cluster.write_generation("a", &mut Content::new(), 0..1, generation).await;
+        }
+        cluster.restore_as(cluster.back_up_all().await.id, "a", "copy").await;
+        assert!(cluster.has_content("copy", &[(0, 3)].into()).await);
+    });
+}

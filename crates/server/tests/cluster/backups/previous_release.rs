@@ -20,6 +20,13 @@ async fn upload_location(cluster: &Cluster) {
         .await;
 }
 
+async fn start_on_fixture(cluster: &mut Cluster) {
+    upload_location(cluster).await;
+    Bucket::load_directory("backups-format-4/cluster").upload(cluster).await;
+    open_layout(cluster).await.unwrap();
+    cluster.nodes.push(cluster.start_node(0).await);
+}
+
 /// The previous release refuses a frame of a later version.
 async fn expect_readable_by_previous_release(cluster: &Cluster) {
     let objects = &cluster.backup_bucket.objects;
@@ -56,10 +63,7 @@ fn its_backups_are_listed_restored_and_pruned_in_the_order_of_their_starts() {
 #[test]
 fn its_incomplete_backup_is_continued_and_its_format_is_kept() {
     run_cluster(0, async |cluster| {
-        upload_location(cluster).await;
-        Bucket::load_directory("backups-format-4/cluster").upload(cluster).await;
-        open_layout(cluster).await.unwrap();
-        cluster.nodes.push(cluster.start_node(0).await);
+        start_on_fixture(cluster).await;
         let pack_keys = cluster.backup_bucket.list_pack_keys();
         let backup = cluster.back_up_all().await;
         assert_eq!((backup.id, backup.volume_count), (6, 3));
@@ -99,5 +103,22 @@ fn its_backups_are_restored_by_identifier_after_the_loss_of_the_catalog() {
         assert_eq!(get_frame_version(&catalog), 5);
         cluster.prune_backups(&[1, 2, 3, 4, 5], None).await;
         expect_readable_by_previous_release(cluster).await;
+    });
+}
+
+#[test]
+fn its_recovered_backup_is_restored_with_the_revocations_of_a_later_one() {
+    run_cluster(0, async |cluster| {
+        start_on_fixture(cluster).await;
+        let (id, revoke_credentials) = (cluster.create_request_id(), to_names(&["stolen"]));
+        let request = UpdateSettingsRequest { revoke_credentials, ..Default::default() };
+        let revoke = async move |server: Server| server.update_settings(id, request).await;
+        cluster.nodes[0].call(revoke).await.unwrap();
+        cluster.back_up_all().await;
+        cluster.backup_bucket.objects.delete(&["backups/catalog".to_owned()]).await.unwrap();
+        cluster.replace_cluster().await;
+        cluster.restore_as(1, "base", "base").await;
+        let settings = cluster.nodes[0].call(async |it: Server| it.get_settings().await).await;
+        assert_eq!(settings.unwrap().revoked_credentials, ["stolen"]);
     });
 }

@@ -139,3 +139,84 @@ fn prune_reads_no_pack_that_the_removed_backups_share() {
         );
     });
 }
+
+#[test]
+fn full_backup_of_one_volume_repairs_it_and_keeps_the_progress_of_a_backup_of_all() {
+    run_cluster(1, async |cluster| {
+        let mut content = create_backups(cluster, 1).await;
+        let bucket = cluster.backup_bucket.clone();
+        bucket.corrupt_object("packs", 1).await;
+        cluster.write_generation("a", &mut content, 1..2, 1).await;
+        create_full_volume(cluster, "large").await;
+        bucket.fail_puts("backups/indexes/");
+        let interrupted = cluster.runtime.timeout(Duration::from_secs(20), cluster.back_up_all());
+        assert!(interrupted.await.is_err());
+        cluster.kill_node(0);
+        cluster.nodes[0] = cluster.start_node(0).await;
+        bucket.set_latency(LATENCY);
+        let request = CreateBackupRequest { volumes: to_names(&["a"]), ..create_full_request() };
+        cluster.request_backup(request).await;
+        let backup = cluster.back_up_all().await;
+        assert!(backup.id == 2 && backup.transferred_bytes < FULL_BYTES / 8, "{backup:?}");
+        assert_eq!(cluster.verify_backup(2).await.problems, []);
+    });
+}
+
+#[test]
+fn prune_compares_the_successor_with_each_removed_backup() {
+    run_cluster(1, async |cluster| {
+        create_backups(cluster, 1).await;
+        let bucket = &cluster.backup_bucket;
+        bucket.corrupt_object("packs", 1).await;
+        cluster.request_backup(create_full_request()).await;
+        // While the index of the intact backup is unreadable, the next one builds on the damaged one.
+        let index_key = bucket.list_keys("indexes", 2).remove(0);
+        bucket.edit_object(&index_key, |bytes| bytes[100] ^= 1).await;
+        cluster.back_up_all().await;
+        bucket.edit_object(&index_key, |bytes| bytes[100] ^= 1).await;
+        assert!(cluster.request_prune(&[], Some(1)).await.is_err());
+        assert_eq!(cluster.verify_backup(2).await.problems, []);
+    });
+}
+
+#[test]
+fn prune_verifies_the_inherited_blocks_that_only_a_new_fork_needs() {
+    run_cluster(1, async |cluster| {
+        cluster.create_volume("template").await;
+        cluster.write_generation("template", &mut Content::new(), 0..8, 1).await;
+        cluster.add_snapshot("template", "clean").await;
+        for name in ["first", "second"] {
+            cluster.add_fork("template", Some("clean"), name).await;
+            cluster.write_generation(name, &mut Content::new(), 0..1, 2).await;
+        }
+        let volumes = to_names(&["first", "second"]);
+        let request = CreateBackupRequest { volumes, ..Default::default() };
+        cluster.request_backup(request.clone()).await;
+        cluster.remove_volume("second").await;
+        cluster.add_fork("template", Some("clean"), "second").await;
+        cluster.request_backup(request).await;
+        // The largest pack is the template's, and starts with block 0.
+        let bucket = &cluster.backup_bucket;
+        let packs = bucket.objects.list_objects("backups/packs/").into_iter();
+        let key = packs.max_by_key(|pack| pack.size_bytes).unwrap().key;
+        bucket.edit_object(&key, |bytes| bytes[100] ^= 1).await;
+        assert!(cluster.request_prune(&[], Some(1)).await.is_err());
+        assert_eq!(cluster.verify_backup(1).await.problems, []);
+    });
+}
+
+#[test]
+fn prune_names_all_unreadable_backups_and_removes_each_by_its_identifier() {
+    run_cluster(1, async |cluster| {
+        create_backups(cluster, 1).await;
+        cluster.back_up_all().await;
+        let bucket = &cluster.backup_bucket;
+        bucket.objects.delete(&bucket.list_keys("records", 1)).await.unwrap();
+        cluster.back_up_all().await;
+        let error = cluster.request_prune(&[], Some(3)).await.unwrap_err();
+        assert!(error.message.contains("are removed: 1 2 ("), "{error}");
+        assert!(cluster.request_prune(&[2], None).await.is_err());
+        cluster.prune_backups(&[1], None).await;
+        assert_eq!(cluster.list_backup_ids().await, [3]);
+    });
+}
