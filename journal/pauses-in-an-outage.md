@@ -31,11 +31,12 @@ A starting server still needs every shard: it verifies each one's identity, and 
 
 ## Still open: an outage between the release and the acquisition
 
-The two CASes take about two round trips, and an outage that begins then stalls the volume until its end. The old owner cannot tell a lost release from one that was applied, after which any server may write.
+The release, the acquisition and its version record take three round trips, and an outage that begins then stalls the volume until its end. With moves that start 60 ms apart and a latency of 50 ms,
+a whole-store outage stalled 3 or 4 of 12 `replicated` volumes in four runs, and 2 and 4 in two runs of the previous release. The old owner cannot tell a lost release from one that was applied, after which any server may write.
 
 | Idea | Why it does not help |
 |---|---|
-| One CAS that names the next owner | It halves the window. Neither server may serve while that CAS is unresolved. |
+| One CAS that names the next owner | It saves one of the three round trips. Neither server may serve while that CAS is unresolved. |
 | Resume after a timeout, and have the next owner replay the old one's log | That log is still open, so the next owner would have to fence a healthy server, for all of its volumes. |
 | Name the successor in the manifest first, and hand over by a message between the two | This would close the window. But then either of two logs can hold the last writes, so each takeover, edit and collection of such a volume needs both servers' answer or fence, and the successor serves a root that no manifest protects. It is a second ownership protocol. |
 
