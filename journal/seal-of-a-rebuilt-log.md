@@ -32,7 +32,11 @@ the first gap from there on, as it does with an intact state. `models/rebuilt-lo
 **Cost.** No commit has a further request. A log sends two PUTs when its last batch has been checkpointed, and deletes that batch one renewal later.
 Two objects of under 100 bytes stay for each running log.
 
+**A truncated entry.** An independent test of this fix, by a model, truncated the kept entry to 16 bytes. A listing took it for a seal, so it was not restored from its copy, and the loss returned.
+In a rebuilt log, such an object now counts as a seal beside a longer copy only if it has a seal's bytes.
+
 **What remains.** If the store loses the state and both objects of the last entry, nothing shows the number. `rebuilt_log_is_sealed_after_the_loss_of_its_last_entry_and_its_copy`
 is expected to fail. An owner of the previous release still trims all of its entries.
 
 **Tests.** `damaged_logs/replaced_owner.rs`, the simulator's round `lose_state_of_paused_owner`, and the mutations `last-entry-trimmed` and `gap-of-rebuilt-log-not-sealed`.
+The round did not detect the first in a search of several minutes, probably because other volumes keep the log busy. So the store monitor checks that rule in each log state.

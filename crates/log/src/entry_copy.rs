@@ -76,6 +76,29 @@ pub(crate) async fn restore_entry(
     Ok(Some(metadata))
 }
 
+/// Returns `false` if the key of entry `number` is missing, or provably has other bytes than its seal.
+pub(crate) async fn has_seal(
+    store: &Store,
+    log: LogId,
+    number: EntryNumber,
+) -> Result<bool, ObjectError> {
+    let key = keys::get_log_entry_key(log, number);
+    let decode = |bytes: &[u8]| verify_seal(&key, bytes);
+    match store.get_decoded(&key, decode).await?.map(|object| object.value) {
+        Some(Err(cause @ DecodeError::Unproven(_))) => {
+            Err(ObjectError::from_decode_error(key, cause))
+        }
+        value => Ok(matches!(value, Some(Ok(())))),
+    }
+}
+
+pub(crate) fn verify_seal(key: &str, bytes: &[u8]) -> Result<(), DecodeError> {
+    match bytes == encode_seal(key) {
+        true => Ok(()),
+        false => Err(DecodeError::Malformed("it is neither this entry nor a seal".to_owned())),
+    }
+}
+
 /// The length identifies a seal even if its bytes are damaged, as it does in a listing.
 fn is_seal(bytes: &[u8]) -> bool {
     bytes.len() as u64 == SEAL_LENGTH

@@ -18,7 +18,7 @@ use snapdisk_records::ObjectError;
 use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_store::{CompleteListing, ListedObject, Store};
 
-use crate::entry_copy::restore_entry;
+use crate::entry_copy::{has_seal, restore_entry};
 use crate::state::{create_rebuilt_state_error, read_log_state};
 
 pub(crate) const MAX_CONCURRENT_READS: usize = 64;
@@ -261,7 +261,8 @@ pub(crate) async fn restore_damaged_entries(store: &Store, log: LogId) -> Result
     let copies = store.list_all(&prefix, None).await?;
     let restore = |(number, copy_size): (EntryNumber, u64)| async move {
         let is_damaged = match entry_sizes.get(&number) {
-            Some(&SEAL_LENGTH) => false,
+            // An entry can be truncated to the length of a seal.
+            Some(&SEAL_LENGTH) => copy_size != SEAL_LENGTH && !has_seal(store, log, number).await?,
             Some(&size) => match read_entry_metadata(store, log, number, size, false).await {
                 Err(error) if !error.is_damage() => return Err(error),
                 result => result.is_err(),

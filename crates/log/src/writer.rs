@@ -7,11 +7,12 @@ use futures::future::try_join;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use snapdisk_format::block::ObjectBuilder;
-use snapdisk_format::log::{BatchRecord, EntryMetadata, encode_seal};
-use snapdisk_format::{DecodeError, EntryNumber, ObjectId, RecordNumber, keys};
+use snapdisk_format::log::{BatchRecord, EntryMetadata};
+use snapdisk_format::{EntryNumber, ObjectId, RecordNumber, keys};
 use snapdisk_runtime::{Instant, Stage};
 use snapdisk_store::{PutOutcome, Store};
 
+use crate::entry_copy::verify_seal;
 use crate::handle::{Log, SourcedBatch};
 use crate::interface::{BatchContent, EntrySink};
 use crate::lease::Fenced;
@@ -141,10 +142,7 @@ async fn upload_entry(log: &Log, store: &Store, entry: Entry) -> Result<Entry, F
 }
 
 async fn upload_object(log: &Log, store: &Store, key: &str, bytes: &Bytes) -> Result<(), Fenced> {
-    let validate = |stored: &[u8]| match stored == encode_seal(key) {
-        true => Ok(()),
-        false => Err(DecodeError::Malformed("it is neither this entry nor a seal".to_owned())),
-    };
+    let validate = |stored: &[u8]| verify_seal(key, stored);
     let create = || store.compare_and_swap_validated(key, None, bytes.clone(), validate);
     match retry_write(&log.runtime, create).await {
         PutOutcome::Applied(_) => Ok(()),

@@ -105,6 +105,8 @@ impl StoreState {
             || self.reverted_states.contains_key(&log)
             || self.log_states.get(&log).is_some_and(|stored| stored.is_rebuilt);
         assert!(may_be_rebuilt || !new.is_rebuilt, "the undamaged state of log {log} is rebuilt");
+        let has_last_entry = new.stored_end.0 == 0 || new.trim_point < new.stored_end;
+        assert!(has_last_entry, "log {log} trims its last entry: {new:?}");
         let replaces_damage =
             |old: &LogState| is_damaged && (new == *old || new.is_rebuilt && !old.is_rebuilt);
         if is_damaged && new.version == 0 && !new.is_rebuilt {

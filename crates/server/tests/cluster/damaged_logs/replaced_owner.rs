@@ -159,6 +159,19 @@ fn rebuilt_log_is_sealed_at_an_entry_in_flight() {
     });
 }
 
+#[test]
+fn last_entry_with_the_length_of_a_seal_is_restored_from_its_copy() {
+    run_cluster(3, async |cluster| {
+        let client = connect_write_through(cluster).await;
+        commit_and_trim(cluster, &client).await;
+        let key = list_entries(cluster, get_volume_log(cluster).await).pop().unwrap().key;
+        let prefix = cluster.objects.get(&key, Some(0..SEAL_LENGTH)).await.unwrap().bytes;
+        cluster.objects.put(&key, prefix, PutCondition::Always).await.unwrap();
+        replace_owner(cluster).await;
+        expect_no_success(cluster, client.write(0, create_block(4))).await;
+    });
+}
+
 /// A limit of the fault model: no object then shows the log's next number.
 #[test]
 #[should_panic(expected = "the replaced owner acknowledged a flush")]
