@@ -19,6 +19,8 @@ Only the last was built. The edit can now be withdrawn until the CAS itself, sin
 **Cost.** A release or displacement with connected clients has two more PUTs, and takes one or two round trips longer, outside the pause. On a store that allows one write a second to a key, it also waits that second while it serves.
 A paused checkpoint that needs more than 1 s is repeated.
 
+A handover to an incoming gateway rewrites the manifest only if it is on another shard than the log, since a guest waits for it. That adds two round trips to a live migration there.
+
 ## The target after a long wait
 
 A target's replica set ended 10 s after the warm-up, so [a longer checkpoint](outage-before-the-first-replica-set.md) left the volume without one. A move that has waited for an outage could also be released for a target that had

@@ -7,6 +7,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use snapdisk_format::export::EndpointId;
+use snapdisk_format::keys::{get_log_state_key, get_manifest_key};
 use snapdisk_format::manifest::{Attachment, GatewayPosition, HandoverSource, Manifest};
 use snapdisk_format::{AttachmentId, ExportToken, Feature};
 use snapdisk_runtime::Instant;
@@ -114,6 +115,10 @@ impl Volume {
                 let next = volume.get_manifest().value.clone();
                 volume.swap_manifest(next, None, edit).await.map(Some)
             };
+            // The round trip of `save_source_writes` has reached only the shard of the log.
+            if !volume.shares_log_shard() {
+                volume.probe_manifest(check, 0).await?;
+            }
             if volume.run_paused(check, commit_without_checkpoint).await?.is_none() {
                 // The source still writes, or has detached. Under the manifest lock, a wait for the
                 // log would block a release for a whole outage of the log's shard.
@@ -124,6 +129,12 @@ impl Volume {
             Ok(())
         })
         .await
+    }
+
+    fn shares_log_shard(&self) -> bool {
+        let store = &self.0.context.store;
+        store.get_shard_index(&get_manifest_key(self.0.id))
+            == store.get_shard_index(&get_log_state_key(self.0.log.get_id()))
     }
 
     fn log_handover(&self, source: AttachmentId, attachment: AttachmentId, holder: &str) {

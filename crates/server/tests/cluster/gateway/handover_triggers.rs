@@ -1,14 +1,19 @@
 //! An incoming gateway changes nothing until a client needs the handover.
 
+use std::cell::Cell;
+use std::time::Duration;
+
 use snapdisk_api::{RequestId, UpdateVolumeRequest};
 use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway};
 use snapdisk_emulator::FaultConfig;
+use snapdisk_format::keys::{get_log_state_key, get_manifest_key};
 use snapdisk_format::manifest::SectorSizeRecord::{Detected4096, Requested512, Requested4096};
 use snapdisk_nbd::Client;
 use snapdisk_server::Server;
+use snapdisk_store::Operation;
 
 use super::handover::{Host, get_holder};
-use crate::harness::{Cluster, create_block, run_cluster};
+use crate::harness::{Cluster, create_block, run_cluster, run_seed};
 
 const ABANDONED_VALUE: u64 = 9;
 
@@ -258,4 +263,45 @@ fn changed_sector_size_prevents_the_handover() {
         assert!(incoming.client.write(0, create_block(2)).await.is_err());
         assert_eq!(get_holder(cluster).await, None);
     });
+}
+
+#[test]
+fn source_continues_while_a_handover_waits_for_the_shard_of_the_volume() {
+    let run_count = Cell::new(0);
+    for seed in 0..4 {
+        run_seed(
+            seed,
+            3,
+            4,
+            |_| {},
+            async |cluster| {
+                let source = Host::attach_source(cluster).await;
+                let _incoming = Host::attach_incoming(cluster, "incoming").await;
+                let manifest = cluster.read_manifest("v0").await;
+                let [volume_shard, log_shard] =
+                    [get_manifest_key(manifest.id), get_log_state_key(manifest.owner.unwrap().log)]
+                        .map(|key| cluster.store.get_shard_index(&key));
+                if volume_shard == log_shard {
+                    return;
+                }
+                run_count.set(run_count.get() + 1);
+                let (shard, operations) = (&cluster.shards[volume_shard], vec![Operation::Put]);
+                shard.set_config(FaultConfig {
+                    is_unavailable: true,
+                    operations,
+                    ..shard.get_config()
+                });
+                abandon_write(cluster, "incoming", 2.0).await;
+                let write =
+                    cluster.runtime.timeout(Duration::from_secs(1), source.write_block(0, 2));
+                write.await.expect("the handover has paused the source");
+                cluster.sleep(10.0).await;
+                cluster.set_shard_faults(FaultConfig::default());
+                cluster.sleep(30.0).await;
+                assert_eq!(get_holder(cluster).await.unwrap(), "source");
+                source.expect_block(0, 2).await;
+            },
+        );
+    }
+    assert!(run_count.get() > 0);
 }
