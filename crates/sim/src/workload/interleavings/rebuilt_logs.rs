@@ -49,8 +49,9 @@ impl Round<'_> {
             self.recover_volume().await
         };
         let result = runtime.timeout(RECOVERY_TIMEOUT, recovery).await;
-        let selection = self.select_requests(Operation::Put, "/state");
-        node.store.set_config(FaultConfig { is_unavailable: true, ..selection });
+        // A renewal or a read of either log state would reveal the takeover.
+        let (key_substring, healed_config) = ("/state".to_owned(), self.healed_config.clone());
+        node.store.set_config(FaultConfig { is_unavailable: true, key_substring, ..healed_config });
         node.get_process().resume();
         let write = pending_write.unwrap_or_else(|| client.write(0, create_block(NEW_VALUE)));
         let write_result = runtime.timeout(MAX_FAULT_DURATION, write).await;
