@@ -20,6 +20,9 @@ whose client lost its disk.
 so the restart tries for 3 s. After that it keeps the identifier, with which the host's next attach replaces a later commit. The caller repeats its `PUT`, as the manual asks.
 A snapshot's `PUT` is still repeated: it excludes nobody, and releases the hold of the interrupted one.
 
+A second independent test found that a `PUT` in an outage of over 30 s still left an attachment, which the owner committed afterwards. So a `DELETE` makes the same attempt for each saved
+identifier of its volume, and is `unavailable` while the cluster is (`delete_ends_the_attachment_of_a_put_that_has_timed_out`).
+
 A `PUT` now fails if the agent cannot save that it was ready, since a restart would take that attachment for unused.
 
 **Cost.** The repeated `PUT` waits up to 3 s if the first had not been committed. In exchange, the export name survives an interrupted `PUT`.

@@ -11,7 +11,7 @@ mod slot;
 mod transfer;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -29,7 +29,7 @@ pub use self::request::AttachmentRequest;
 pub(crate) use self::slot::DeviceSupport;
 pub use self::slot::{AttachmentInfo, AttachmentState};
 use self::slot::{Phase, Slot};
-use crate::attach::{AttachOptions, run_attachment};
+use crate::attach::{AttachOptions, end_interrupted_starts, run_attachment};
 use crate::error::{HostError, IoContext, Result};
 use crate::inventory::Inventory;
 use crate::state::{StateDirectory, StateRoot};
@@ -159,7 +159,23 @@ impl Agent {
         name: &str,
         is_forced: bool,
     ) -> Result<(), ApiError> {
-        let Some(slot) = self.find_slot(name)? else { return Ok(()) };
+        if let Some(slot) = self.find_slot(name)? {
+            self.detach_slot(name, slot, is_forced).await?;
+        }
+        if is_forced {
+            return Ok(());
+        }
+        let Some(slot) = self.start_cleanup(name)? else { return Ok(()) };
+        let result = timeout(self.config.call_timeout, slot.wait_until_ended()).await;
+        result.map_err(|_| self.create_timeout_error(name))?
+    }
+
+    async fn detach_slot(
+        self: &Arc<Self>,
+        name: &str,
+        slot: Arc<Slot>,
+        is_forced: bool,
+    ) -> Result<(), ApiError> {
         slot.start_detach();
         if is_forced && timeout(FORCED_DETACH_TIMEOUT, slot.wait_until_ended()).await.is_err() {
             slot.status.update(|status| status.is_abandoned = true);
@@ -297,17 +313,60 @@ impl Agent {
         Ok(SlotSelection::Matching(slot))
     }
 
+    /// Ends what the cluster may have committed for a `PUT` of `name` that has timed out. The slot, which
+    /// is not saved, makes a new `PUT` wait.
+    fn start_cleanup(self: &Arc<Self>, name: &str) -> Result<Option<Arc<Slot>>, ApiError> {
+        let (name, request) = (name.to_owned(), AttachmentRequest::default());
+        let options = self.create_options(&name, &request)?;
+        let is_own_start = |path: &PathBuf| {
+            StateDirectory::read_record(path).is_ok_and(|saved| {
+                saved.starting_attachment.is_some()
+                    && (&saved.target, &saved.agent) == (&name, &options.agent)
+            })
+        };
+        let has_start = options.state.list_candidates(&name).iter().flatten().any(is_own_start);
+        let mut slots = self.slots.lock();
+        if !has_start || slots.contains_key(&name) {
+            return Ok(None);
+        }
+        let registration = Registration {
+            name: name.clone(),
+            request,
+            report: None,
+            is_detaching: true,
+            has_ended_cleanly: false,
+        };
+        let slot = self.create_slot(registration, Phase::Resuming { has_inheritance: false });
+        slots.insert(name, slot.clone());
+        drop(slots);
+        let run = async move |_: &Self, slot: &Slot| end_interrupted_starts(&options, slot).await;
+        self.spawn_thread(&slot, run)
+            .inspect_err(|it| self.end_attachment(&slot, Err(it.clone())))?;
+        Ok(Some(slot))
+    }
+
     fn start_thread(
         self: &Arc<Self>,
         slot: &Arc<Slot>,
         options: AttachOptions,
         inheritance: Option<Inheritance>,
     ) -> Result<(), ApiError> {
+        self.spawn_thread(slot, async move |agent: &Self, slot: &Slot| {
+            agent.run_slot(slot, &options, inheritance).await
+        })
+    }
+
+    /// The result of `run_slot` ends `slot`.
+    fn spawn_thread(
+        self: &Arc<Self>,
+        slot: &Arc<Slot>,
+        run_slot: impl AsyncFnOnce(&Self, &Slot) -> Result<()> + Send + 'static,
+    ) -> Result<(), ApiError> {
         let (agent, slot, executor) =
             (self.clone(), slot.clone(), self.executors.select_executor());
         let run = move || {
             let _span = slot.span.enter();
-            let result = executor.block_on(agent.run_slot(&slot, &options, inheritance));
+            let result = executor.block_on(run_slot(&agent, &slot));
             agent.end_attachment(&slot, result.map_err(|error| convert_error(&error)));
         };
         let result = std::thread::Builder::new().name("attachment".to_owned()).spawn(run);

@@ -28,6 +28,7 @@ use snapdisk_attach::{AttachmentEnd, GatewayError, NbdGateway, ResumeState};
 
 pub use self::credential_check::{check_agent_credentials, check_credentials};
 use self::frontend::{DeviceFrontend, Failure, Frontend, SocketFrontend};
+pub(crate) use self::interrupted_start::end_interrupted_starts;
 pub use self::options::AttachOptions;
 pub(crate) use self::saved_state::PROBE_TIMEOUT;
 use self::saved_state::SavedState;
@@ -118,7 +119,7 @@ impl Attachment<'_> {
                     State::Ended(Err(HostError::EndedDuringReload))
                 }
                 State::Attaching(_) if !self.supervisor.may_attach() => {
-                    self.end_interrupted_starts().await?;
+                    end_interrupted_starts(self.options, self.supervisor).await?;
                     State::Ended(Err(HostError::EndedBeforeResume))
                 }
                 State::Attaching(endpoint) => {

@@ -110,7 +110,9 @@ impl Registry {
 
     pub fn remove_registration(&self, name: &str) {
         let path = self.get_file_path(name);
-        if let Err(error) = fs::remove_file(&path) {
+        if let Err(error) = fs::remove_file(&path)
+            && error.kind() != ErrorKind::NotFound
+        {
             tracing::warn!(%error, "cannot remove {}", path.display());
         }
     }

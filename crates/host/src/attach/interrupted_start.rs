@@ -1,57 +1,77 @@
-//! Ends the attachments whose process has died between their request and their first client.
+//! Ends the attachments that a crash or a timeout has abandoned between their request and their first client.
 
 use std::time::Duration;
 
-use snapdisk_attach::{GatewayError, ResumeState, StartMode};
+use snapdisk_attach::{GatewayError, NbdGateway, ResumeState, StartMode};
 use snapdisk_format::AttachmentId;
 use snapdisk_runtime::system::create_runtime;
 use tokio::time::{Instant, sleep};
 
-use super::Attachment;
 use super::discovery::sample_servers;
 use super::gateway_config::create_config;
+use super::options::AttachOptions;
 use super::state_search::lock_interrupted_starts;
 use crate::error::{HostError, Result};
+use crate::state::StateDirectory;
+use crate::supervisor::Supervisor;
 
 /// The time in which the owner is expected to commit a request that the dead process has sent.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
-impl Attachment<'_> {
-    /// It affects no other attachment, and creates nothing. A start that the cluster does not have keeps
-    /// its state, with which this host's next attach replaces it after a later commit.
-    pub(super) async fn end_interrupted_starts(&mut self) -> Result<()> {
-        let deadline = Instant::now() + COMMIT_TIMEOUT;
-        for (attachment, directory) in lock_interrupted_starts(self.options, &self.saved.record)? {
-            let supervisor = self.supervisor;
-            loop {
-                let result =
-                    supervisor.run_until_stop_request(self.detach_unused_attachment(attachment));
-                let Err(error) = result.await else { break directory.remove()? };
-                let is_absent = matches!(
-                    error.get_root_cause(),
-                    HostError::Gateway(GatewayError::AttachmentEnded | GatewayError::Rejected(_))
-                );
-                if !is_absent || Instant::now() >= deadline {
-                    break tracing::warn!(%attachment, "cannot end an interrupted attach: {error}");
+/// Ends those of `options.target`. It affects no other attachment, and creates nothing. A start that the
+/// cluster does not have keeps its state, with which a later call or attach ends it after a late commit.
+pub(crate) async fn end_interrupted_starts(
+    options: &AttachOptions,
+    supervisor: &dyn Supervisor,
+) -> Result<()> {
+    let deadline = Instant::now() + COMMIT_TIMEOUT;
+    for (attachment, directory) in lock_interrupted_starts(options)? {
+        let has_socket =
+            StateDirectory::read_record(directory.get_path()).is_ok_and(|it| it.socket.is_some());
+        loop {
+            let result = tokio::select! {
+                result = detach_unused_attachment(options, attachment, has_socket) => result,
+                () = supervisor.wait_for_abort_request() => return Err(HostError::InterruptedDetach),
+            };
+            match result.map_err(HostError::classify_start_error) {
+                Ok(()) => break directory.remove()?,
+                Err(error) if error.is_retryable() => return Err(error),
+                Err(error) if Instant::now() >= deadline => {
+                    break tracing::info!("found no interrupted attach: {error}");
                 }
-                sleep(RETRY_DELAY).await;
+                Err(_) => sleep(RETRY_DELAY).await,
             }
         }
-        Ok(())
     }
+    Ok(())
+}
 
-    async fn detach_unused_attachment(&mut self, attachment: AttachmentId) -> Result<()> {
-        let options = self.options;
-        let servers = sample_servers(&options.servers, &options.cluster).await?;
-        let mut config = create_config(options, servers);
-        // No client waits for this gateway.
-        config.stall_timeout = config.attach_timeout;
-        let network = options.cluster.create_network()?;
-        let state =
-            ResumeState::describe_unused_attachment(create_runtime(), network, &config, attachment);
-        let mode = StartMode::ResumeUnused(state.await?);
-        let gateway = self.start_gateway(config, mode).await?;
-        self.detach_gateway(&gateway).await
+async fn detach_unused_attachment(
+    options: &AttachOptions,
+    attachment: AttachmentId,
+    has_socket: bool,
+) -> Result<()> {
+    let mut config =
+        create_config(options, sample_servers(&options.servers, &options.cluster).await?);
+    // No client waits for this gateway.
+    config.stall_timeout = config.attach_timeout;
+    let (runtime, network) = (create_runtime(), options.cluster.create_network()?);
+    let state = ResumeState::describe_unused_attachment(
+        runtime.clone(),
+        network.clone(),
+        &config,
+        attachment,
+    );
+    let mode = StartMode::ResumeUnused(state.await?);
+    let gateway = NbdGateway::start(runtime, network, config, mode).await?;
+    gateway.detach().await.map_err(|error| match error {
+        GatewayError::Stalled { .. } => HostError::ClusterUnavailable(Box::new(error.into())),
+        error => error.into(),
+    })?;
+    options.records.record_detach(gateway.get_export());
+    if has_socket {
+        options.records.get_history().record_attachment(&gateway);
     }
+    Ok(())
 }

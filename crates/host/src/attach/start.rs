@@ -155,7 +155,7 @@ impl Attachment<'_> {
             .run_until_stop_request(sample_servers(&options.servers, &options.cluster))
             .await;
         let mut config = create_config(options, servers.map_err(HostError::classify_start_error)?);
-        let interrupted_starts = lock_interrupted_starts(options, &self.saved.record)?;
+        let interrupted_starts = lock_interrupted_starts(options)?;
         config.dead_attachments =
             options.records.find_dead_attachments(&config.target, &options.host, options.is_forced);
         config
@@ -187,11 +187,7 @@ impl Attachment<'_> {
         self.saved.save_record().map(|()| gateway)
     }
 
-    pub(super) async fn start_gateway(
-        &self,
-        config: GatewayConfig,
-        mode: StartMode,
-    ) -> Result<NbdGateway> {
+    async fn start_gateway(&self, config: GatewayConfig, mode: StartMode) -> Result<NbdGateway> {
         let options = self.options;
         match NbdGateway::start(create_runtime(), options.cluster.create_network()?, config, mode)
             .await

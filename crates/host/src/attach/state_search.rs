@@ -8,6 +8,7 @@ use snapdisk_format::AttachmentId;
 use super::options::AttachOptions;
 use super::socket_mount::identify_private_mount;
 use crate::error::{HostError, IoContext, Result};
+use crate::identity::read_boot_id;
 use crate::reload::is_gateway_alive;
 use crate::socket_file::resolve_socket_path;
 use crate::state::{StateDirectory, StateRecord};
@@ -147,20 +148,16 @@ fn check_unique_device<'a>(
 /// Returns the attachments of this volume whose processes were killed before they were ready.
 pub fn lock_interrupted_starts(
     options: &AttachOptions,
-    expected: &StateRecord,
 ) -> Result<Vec<(AttachmentId, StateDirectory)>> {
+    let target = options.target.to_string();
+    let boot_id = read_boot_id().with_context(|| "cannot read the kernel's boot_id".into())?;
     let lock_start = |path: PathBuf| {
         let directory = StateDirectory::try_lock(&path).ok()??;
         let saved = StateDirectory::read_record(&path).ok()?;
-        let is_match = (&saved.target, &saved.boot_id) == (&expected.target, &expected.boot_id);
+        let is_match = (&saved.target, &saved.boot_id) == (&target, &boot_id);
         Some((saved.starting_attachment.filter(|_| is_match)?, directory))
     };
-    Ok(options
-        .state
-        .list_candidates(&expected.target)?
-        .into_iter()
-        .filter_map(lock_start)
-        .collect())
+    Ok(options.state.list_candidates(&target)?.into_iter().filter_map(lock_start).collect())
 }
 
 /// Returns `None` if the gateway of `path` is alive, or has removed its state.

@@ -139,6 +139,19 @@ async fn kill_during_a_put_keeps_the_export_name() {
 }
 
 #[tokio::test]
+async fn delete_ends_the_attachment_of_a_put_that_has_timed_out() {
+    let cluster = start_cluster(1, "").await;
+    let agent = start_agent_with_owned_volume(&cluster).await;
+    let faults =
+        json!({ "is_unavailable": true, "operations": ["PUT"], "key_substring": "/manifest" });
+    cluster.set_store_faults(faults).await;
+    expect_error(agent.put_socket("work").await, "unavailable", "work");
+    complete_pending_attach(&cluster).await;
+    agent.expect_detach("/work").await;
+    assert_eq!(cluster.run_cli_json("volume show work").await["attachment"], json!(null));
+}
+
+#[tokio::test]
 async fn restart_does_not_repeat_a_forced_put() {
     let cluster = start_cluster(1, "").await;
     let mut agent = start_agent_with_owned_volume(&cluster).await;
