@@ -78,13 +78,13 @@ async fn ext4_survives_kills_restarts_and_reloads_of_the_agent() {
 
 /// Leaves `/dev/nbd0` with a detach that no stop request has started, and that waits for the store.
 async fn disconnect_device_during_outage(guest: &Guest, cluster: &Cluster) {
-    cluster.set_store_faults(json!({ "is_unavailable": true, "key_substring": "/entries/" })).await;
-    guest
-        .run_script(
-            "echo saved | dd of=/dev/nbd0 bs=4K conv=sync oflag=direct status=none
-            nbd-client -d /dev/nbd0; sleep 1",
-        )
-        .await;
+    write_before_outage(guest, cluster).await;
+    guest.run_script("nbd-client -d /dev/nbd0; sleep 1").await;
+}
+
+async fn write_before_outage(guest: &Guest, cluster: &Cluster) {
+    guest.run_script("echo saved | dd of=/dev/nbd0 bs=4K conv=sync oflag=direct status=none").await;
+    cluster.set_store_faults(json!({ "is_unavailable": true })).await;
 }
 
 async fn expect_saved_write(cluster: &Cluster) {
@@ -129,11 +129,10 @@ async fn full_state_directory_does_not_prevent_a_detach_after_a_restart() {
     guest.run_script("mkdir state; mount -t tmpfs -o size=8M,mode=700 tmpfs state").await;
     start_agent(&guest, &cluster, "--state-dir state --api-timeout 10s").await;
     attach_device(&guest, "work").await;
-    cluster.set_store_faults(json!({ "is_unavailable": true, "key_substring": "/entries/" })).await;
+    write_before_outage(&guest, &cluster).await;
     guest
         .run_script(&format!(
-            "{CALL_AGENT}; echo saved | dd of=/dev/nbd0 bs=4K conv=sync oflag=direct status=none
-            cat /dev/zero >state/filler || true
+            "{CALL_AGENT}; cat /dev/zero >state/filler || true
             call_agent DELETE work || kill -KILL $(<agent.pid)"
         ))
         .await;

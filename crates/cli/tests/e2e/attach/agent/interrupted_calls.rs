@@ -60,8 +60,8 @@ async fn delete_fails_after_a_restart_if_its_writes_were_lost() {
     let mut cluster = start_cluster(1, "").await;
     let mut agent = Agent::start(&cluster, &[]).await;
     let client = agent.attach_and_connect("work").await;
-    cluster.set_store_faults(json!({ "is_unavailable": true, "key_substring": "/entries/" })).await;
     write_chunk(&client, 0, 1).await;
+    cluster.set_store_faults(json!({ "is_unavailable": true })).await;
     kill_during_delete(&mut agent).await;
     cluster.servers[0].process.kill();
     cluster.set_store_faults(json!({})).await;
