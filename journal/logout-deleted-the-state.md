@@ -28,7 +28,7 @@ An independent test of the first version, by a model, found three new losses:
 | A reload into the previous release succeeded, and that program found no state. | The dry run must confirm that it searches all defaults. A reloaded gateway never attaches anew. |
 | After a rollback and a second upgrade, the reloaded agent took its empty directory from the first. | It takes the directory whose control socket is the newest. |
 
-**Cost.** The retained writes of those users are in the page cache of a disk, which may write them back. Root, system users and containers keep their tmpfs.
+**Cost.** The retained writes of those users are in the page cache of a disk, which may write them back. The effect on throughput was not measured. Root, system users and containers keep their tmpfs.
 
 **Limit.** A service that can write to neither directory stays in `/dev/shm`, with a warning.
 
