@@ -39,4 +39,5 @@ In a rebuilt log, such an object now counts as a seal beside a longer copy only 
 is expected to fail. An owner of the previous release still trims all of its entries.
 
 **Tests.** `damaged_logs/replaced_owner.rs`, the simulator's round `lose_state_of_paused_owner`, and the mutations `last-entry-trimmed` and `gap-of-rebuilt-log-not-sealed`.
-The round did not detect the first in a search of several minutes, probably because other volumes keep the log busy. So the store monitor checks that rule in each log state.
+The round's first version detected neither: its last reader used the bare name, which is refused after a recovery, and so ended the round without a check. Few seeds reach the round, so the store monitor
+also checks the first rule in each log state.

@@ -45,9 +45,9 @@ seeds were recorded once, and each mutation ran only on seeds that reach its rou
 | `reply-confirmed-before-release` | An owner without its log's shard moves its volumes before anyone replaces it. | A round also cuts that owner off from its peers. |
 | `held-snapshot-is-not-reopened` | The round took the failed gateway for a lost connection, and ended before its assertion. | It resets the links, and always checks the detach. |
 | `write-back-session-opens-with-disabled-cache` | The next manifest update hides it. A first round checked the token, which a takeover changes in any case. | A round fails that update, and checks that a snapshot that was requested before the crash has the write, or fails. |
-| `seal-ignores-grant`, `one-grant-suffices`, `restarted-member-ignores-earlier-grant` | No takeover waits for a grant in version 4, and the simulator runs no other. | Removed. `seal_awaits_or_reports_the_last_grant` tests the member's side. |
+| `seal-ignores-grant`, `one-grant-suffices`, `restarted-member-ignores-earlier-grant` | No takeover waits for a grant in version 4, and the simulator runs no other. | None, so they survive. They stay, since an upgrade from version 3 needs those rules. `seal_awaits_or_reports_the_last_grant` tests the member's side, and `lease_of_the_owner_ends_with_the_first_grant` the owner's. |
 
-Four still survive. The reasons are by reading.
+Four others still survive. The reasons are by reading.
 
 | Mutation | Probable reason |
 |---|---|

@@ -99,6 +99,12 @@ mod tests {
     }
 
     #[test]
+    fn lease_of_the_owner_ends_with_the_first_grant() {
+        let expiries = [3, 1, 2].map(|seconds| Instant(std::time::Duration::from_secs(seconds)));
+        assert_eq!(Quorums::new(3).find_grant_expiry(expiries.into_iter()), expiries[1]);
+    }
+
+    #[test]
     #[should_panic(expected = "could miss a committed record")]
     fn majority_commit_needs_a_second_seal() {
         Quorums { commit_count: 2, ..Quorums::new(3) }.assert_intersections();

@@ -60,7 +60,7 @@ impl Round<'_> {
         result.ok()??;
         runtime.mark_coverage("paused_owner_outlived_log_state");
         write_result.ok()?.ok()?;
-        let reader = workload.open_export(CLIENT_HOST, &taker.address, name).await.ok()?;
+        let reader = workload.connect_with_token(CLIENT_HOST, &taker, name).await?;
         verify_value(&reader, NEW_VALUE).await
     }
 }
