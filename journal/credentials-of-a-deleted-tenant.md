@@ -25,3 +25,9 @@ an independent test, by a model, had shown to be refused with a false one. Serve
 
 **Volumes.** A grant by name still covers a new volume of that name. That is its purpose: a prefix such as `team-a-*` exists to cover volumes that are created later,
 and a host's credential has to survive the replacement of its volume. Customers that must not share names need tenants.
+
+**The deletion revokes too.** At first only the creation did. An independent test, by a model, showed that it then depends on the deleted tenant's record, which the store can
+lose and no backup has (`credentials_of_a_deleted_tenant_stay_revoked_after_the_loss_of_its_record`). Each server reads the revoked names every 2 s, so deletions stop
+adding to them at 1,000. Beyond that, and for a deletion by the previous release, the record remains the only evidence.
+The first form of that had no wait, and the second server still admitted the old credential directly after the creation. So each creation of a name with a revocation waits.
+A restore omits the revocations of tenants that exist, which another cluster's deletion must not lock out (`restore_adds_no_revocation_of_an_existing_tenant`).

@@ -39,11 +39,11 @@ impl Grant {
         let time = list_tenant_revocations(revoked_names, &tenant.name).into_iter().max()?;
         let cause = match tenant.issued_at_unix_milliseconds {
             0 => ", and the credential has no time of issue; issue it again with this release",
-            issue_time if issue_time <= time => " after its issue",
+            issue_time if issue_time <= time => " or created again after its issue",
             _ => return None,
         };
         Some(format!(
-            "credential {:?} is revoked, because tenant {} was deleted and then created again{cause}",
+            "credential {:?} is revoked, because tenant {} was deleted{cause}",
             self.name, tenant.name
         ))
     }

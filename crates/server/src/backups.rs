@@ -222,6 +222,10 @@ impl BackupService {
         for name in &current.revoked_credentials {
             settings.revoked_credentials.remove(name);
         }
+        if !settings.revoked_credentials.is_empty() {
+            let (node, names) = (&self.cluster.node, &mut settings.revoked_credentials);
+            crate::tenants::remove_revocations_of_existing_tenants(node, names).await?;
+        }
         let revoke_credentials = settings.revoked_credentials.into_iter().collect();
         let mut request = UpdateSettingsRequest { revoke_credentials, ..Default::default() };
         let interval = settings.schedule.interval_seconds;

@@ -1,5 +1,6 @@
 //! The administration calls on tenants.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -17,6 +18,8 @@ use snapdisk_records::ObjectError;
 use crate::cumulative_usage::{UsageReporter, decode_io_totals, encode_io_totals};
 
 const MAX_CONCURRENT_READS: usize = 100;
+/// Each server keeps reading the revoked names, so deletions of tenants add none beyond this count.
+const MAX_REVOKED_NAME_COUNT: usize = 1000;
 
 pub struct TenantOperations {
     node: Arc<Node>,
@@ -47,26 +50,48 @@ impl TenantOperations {
         // It precedes the read of the record, so a delayed attempt revokes no credential of the new tenant.
         let unix_milliseconds = runtime.get_unix_time().as_millis() as u64;
         let revoke = || async {
-            let revocation = Box::pin(self.revoke_credentials(&name, unix_milliseconds));
-            revocation.await.map_err(ApiError::into_catalog_error)
+            let revocation = self.revoke_credentials(&name, unix_milliseconds, usize::MAX);
+            Box::pin(revocation).await.map_err(ApiError::into_catalog_error)
         };
         let state =
             tenants::create_tenant_with(runtime, store, request_id, &name, quota, revoke).await?;
+        Box::pin(self.wait_for_revocations(&name)).await?;
         Ok(describe_tenant(&name, &state))
     }
 
-    /// Revokes the credentials of `tenant` that were issued until `unix_milliseconds`, and waits for
-    /// the other servers' next read of the settings.
+    /// If `tenant` has a revocation, waits for the other servers' next read of the settings.
+    async fn wait_for_revocations(&self, tenant: &str) -> Result<(), ApiError> {
+        let Node { runtime, config, authenticator, .. } = &*self.node;
+        if authenticator.is_some() {
+            let revoked_names = self.cluster_settings.get_settings().await?.revoked_credentials;
+            if !list_tenant_revocations(&revoked_names.into_iter().collect(), tenant).is_empty() {
+                runtime.sleep(config.member_refresh_interval * 5 / 4).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Revokes the credentials of `tenant` that were issued until `unix_milliseconds`, unless the
+    /// cluster has no credentials, or has `max_name_count` revoked names.
     async fn revoke_credentials(
         &self,
         tenant: &str,
         unix_milliseconds: u64,
+        max_name_count: usize,
     ) -> Result<(), ApiError> {
-        let Node { runtime, config, authenticator, .. } = &*self.node;
+        let Node { runtime, authenticator, .. } = &*self.node;
         if authenticator.is_none() {
             return Ok(());
         }
         let revoked_names = self.cluster_settings.get_settings().await?.revoked_credentials;
+        if revoked_names.len() >= max_name_count {
+            tracing::warn!(
+                tenant,
+                max_name_count,
+                "too many revoked names to add a deleted tenant"
+            );
+            return Ok(());
+        }
         let mut replaced_times =
             list_tenant_revocations(&revoked_names.into_iter().collect(), tenant);
         replaced_times.retain(|&time| time < unix_milliseconds);
@@ -77,7 +102,6 @@ impl TenantOperations {
             ..UpdateSettingsRequest::default()
         };
         self.cluster_settings.update_settings(RequestId(runtime.random_u64()), request).await?;
-        runtime.sleep(config.member_refresh_interval * 5 / 4).await;
         Ok(())
     }
 
@@ -96,7 +120,17 @@ impl TenantOperations {
     }
 
     pub async fn delete_tenant(&self, request_id: RequestId, name: &str) -> Result<(), ApiError> {
-        Ok(tenants::delete_tenant(&self.node.runtime, &self.node.store, request_id, name).await?)
+        let Node { runtime, store, .. } = &*self.node;
+        tenants::delete_tenant(runtime, store, request_id, name).await?;
+        // The revocation outlasts the tenant's record, and backups have it. A late duplicate finds
+        // the name's next tenant, or has taken this time before that one's creation.
+        let unix_milliseconds = runtime.get_unix_time().as_millis() as u64;
+        if self.find_listed_tenant(name.to_owned()).await?.is_none() {
+            let revocation =
+                self.revoke_credentials(name, unix_milliseconds, MAX_REVOKED_NAME_COUNT);
+            Box::pin(revocation).await?;
+        }
+        Ok(())
     }
 
     /// Measures each volume of the tenant.
@@ -159,6 +193,22 @@ impl TenantOperations {
             Err(error) => Err(error.into()),
         }
     }
+}
+
+/// Removes from another cluster's `revoked_names` those that would revoke a tenant of this cluster.
+pub(crate) async fn remove_revocations_of_existing_tenants(
+    Node { runtime, store, .. }: &Node,
+    revoked_names: &mut BTreeSet<String>,
+) -> Result<(), ApiError> {
+    for object in store.list_all(TENANTS_PREFIX, None).await.map_err(ObjectError::from)?.iter() {
+        let Some(tenant) = object.key.strip_prefix(TENANTS_PREFIX) else { continue };
+        for time in list_tenant_revocations(revoked_names, tenant) {
+            if tenants::read_tenant_state(runtime, store, tenant).await.is_ok() {
+                revoked_names.remove(&format_tenant_revocation(tenant, time));
+            }
+        }
+    }
+    Ok(())
 }
 
 fn describe_tenant(name: &str, TenantState { record, used }: &TenantState) -> TenantInfo {

@@ -416,6 +416,24 @@ fn repeated_creation_gets_its_quota_refusal_while_the_cause_persists() {
 }
 
 #[test]
+fn restore_adds_no_revocation_of_an_existing_tenant() {
+    run_cluster(1, async |cluster| {
+        let names = ["acme", "other"].map(|tenant| format_tenant_revocation(tenant, 1));
+        let request =
+            UpdateSettingsRequest { revoke_credentials: names.to_vec(), ..Default::default() };
+        let update = async |it: Server| it.update_settings(RequestId(1), request).await;
+        cluster.nodes[0].call(update).await.unwrap();
+        cluster.create_volume("a").await;
+        cluster.back_up_all().await;
+        cluster.replace_cluster().await;
+        cluster.create_tenant(0, 0).await;
+        cluster.request_restore(Default::default()).await.unwrap();
+        let settings = cluster.nodes[0].call(async |it| it.get_settings().await).await.unwrap();
+        assert_eq!(settings.revoked_credentials, names[1..]);
+    });
+}
+
+#[test]
 fn label_that_is_set_again_has_one_entry() {
     run_cluster(1, async |cluster| {
         cluster.create_tenant(0, 0).await;

@@ -247,7 +247,7 @@ async fn credentials_of_a_deleted_tenant_do_not_cover_a_new_tenant_of_that_name(
     }
     let is_closed = async || client.read(0, 4096).await.is_err();
     wait_until("the second server closes the deleted tenant's connection", is_closed).await;
-    run_as_tenant(&cluster, "volume show new").await.expect_failure("created again");
+    run_as_tenant(&cluster, "volume show new").await.expect_failure("tenant acme was deleted");
     let open_export = async || dial(0).await.ok()?.open_export("new").await.ok();
     assert!(open_export().await.is_none());
 
@@ -258,6 +258,18 @@ async fn credentials_of_a_deleted_tenant_do_not_cover_a_new_tenant_of_that_name(
     // A refused creation revokes nothing.
     cluster.run_cli("tenant create acme").await.expect_failure("already exists");
     cluster.run_cli("volume show new --credentials pki/successor").await.expect_success();
+}
+
+#[tokio::test]
+async fn credentials_of_a_deleted_tenant_stay_revoked_after_the_loss_of_its_record() {
+    let cluster = start_tenant_cluster().await;
+    cluster.run_cli("volume delete own --with-snapshots").await.expect_success();
+    cluster.run_cli("tenant delete acme").await.expect_success();
+    connect_to_store(&cluster).delete(&["tenants/acme".to_owned()]).await.unwrap();
+    cluster.run_cli("tenant create acme").await.expect_success();
+    let is_revoked =
+        async || run_as_tenant(&cluster, "volume list").await.stderr.contains("is revoked");
+    wait_until("the deleted tenant's credential is refused", is_revoked).await;
 }
 
 #[tokio::test]
@@ -291,4 +303,20 @@ async fn lost_manifests_neither_hide_a_tenants_snapshots_nor_reveal_another_tena
         call_service(&mut handshake, Service::Gateway, &Call::Locate(export)).await.unwrap();
     let text = format!("{:?}", result.unwrap_err());
     assert!(!text.contains("has no access"), "{text}");
+}
+
+/// An open bug: the deletion adds no revocation, so only the lost record shows that the name was used.
+#[tokio::test]
+#[should_panic(expected = "the credential of a deleted tenant covers its successor")]
+async fn deleted_tenant_stays_revoked_among_1000_revoked_names_after_the_loss_of_its_record() {
+    let cluster = start_tenant_cluster().await;
+    let options: String = (0..1000).map(|index| format!(" --revoke host-{index}")).collect();
+    cluster.run_cli(&format!("settings set{options}")).await.expect_success();
+    cluster.run_cli("volume delete own --with-snapshots").await.expect_success();
+    cluster.run_cli("tenant delete acme").await.expect_success();
+    connect_to_store(&cluster).delete(&["tenants/acme".to_owned()]).await.unwrap();
+    cluster.run_cli("tenant create acme").await.expect_success();
+    cluster.run_cli("volume create new --size 1M --tenant acme").await.expect_success();
+    let output = run_as_tenant(&cluster, "volume show new").await;
+    assert!(!output.status.success(), "the credential of a deleted tenant covers its successor");
 }
