@@ -19,7 +19,7 @@ Only the last was built. The edit can now be withdrawn until the CAS itself, sin
 **Cost.** A release or displacement with connected clients has two more PUTs, and takes one or two round trips longer, outside the pause. On a store that allows one write a second to a key, it also waits that second while it serves.
 A paused checkpoint that needs more than 1 s is repeated.
 
-A handover to an incoming gateway rewrites the manifest only if it is on another shard than the log, since a guest waits for it. That adds two round trips to a live migration there.
+A handover to an incoming gateway [rewrites the manifest](abandoned-write-of-an-incoming-gateway.md) too.
 
 ## The target after a long wait
 

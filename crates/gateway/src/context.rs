@@ -34,6 +34,11 @@ pub(crate) struct Context<C> {
 }
 
 impl<C: Completion> Context<C> {
+    /// Reports whether this process continues the attachment of another, and has had no link yet.
+    pub fn is_resuming(&self) -> bool {
+        self.is_resumed && self.device.get_statistics().link_count == 0
+    }
+
     pub fn set_handover_source(&self, source: Option<HandoverSource>) {
         *self.handover_source.lock() = source;
         self.device.set_incoming(source.is_some());

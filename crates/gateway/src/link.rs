@@ -92,8 +92,7 @@ async fn open_link(
     let result = context.cluster.call_server(owner, call).await;
     if let (Err(Refusal::AttachmentEnded), &Call::Open(Export::Volume { volume, attachment })) =
         (&result, call)
-        && context.is_resumed
-        && context.device.get_statistics().link_count == 0
+        && context.is_resuming()
     {
         let call = Call::OpenExpired { volume, attachment };
         let link = context.cluster.call_server_if_supported(owner, &call).await?;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use snapdisk_block::{BlockDevice, Completion};
+use snapdisk_block::Completion;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_protocol::gateway::{Call, Refusal};
 use snapdisk_runtime::Instant;
@@ -67,7 +67,7 @@ async fn serve_attachment(
             Ok(true) => {}
             Ok(false) => return Ok(()),
             // The saved state precedes the handover, and the attachment may only have expired.
-            Err(GatewayError::AttachmentEnded) if context.device.get_last_write_number() > 0 => {
+            Err(GatewayError::AttachmentEnded) if context.is_resuming() => {
                 context.set_handover_source(None);
             }
             Err(GatewayError::AttachmentEnded) => return classify_attachment_end(context).await,

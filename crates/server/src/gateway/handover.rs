@@ -6,7 +6,7 @@ use snapdisk_format::manifest::Incarnation;
 use snapdisk_protocol::gateway::{
     AttachRequest, Attached, HandoverRequest, HandoverTrigger, Refusal,
 };
-use snapdisk_runtime::Instant;
+use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_volume::volume::{HandoverCondition, Reply, Volume, VolumeError};
 
 /// Returns the answer to an incoming `request`, or `None` if the volume has no attachment of another
@@ -34,7 +34,34 @@ pub(super) async fn find_handover_source(
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct HandOverAttachment(pub(super) HandoverRequest);
+#[serde(from = "HandoverRequest", into = "HandoverRequest")]
+pub(crate) struct HandOverAttachment {
+    request: HandoverRequest,
+    /// When this server received the gateway's call. The routing can wait for a whole outage.
+    receipt: Option<(Runtime, Instant)>,
+}
+
+impl HandOverAttachment {
+    pub(super) fn new(request: HandoverRequest, runtime: &Runtime) -> Self {
+        Self { request, receipt: Some((runtime.clone(), runtime.now())) }
+    }
+}
+
+impl From<HandoverRequest> for HandOverAttachment {
+    fn from(request: HandoverRequest) -> Self {
+        Self { request, receipt: None }
+    }
+}
+
+/// Adds the time since the receipt to the age of the call's write.
+impl From<HandOverAttachment> for HandoverRequest {
+    fn from(HandOverAttachment { mut request, receipt }: HandOverAttachment) -> Self {
+        if let Some((runtime, received_at)) = receipt {
+            request.sent_at = request.sent_at.saturating_add(runtime.now() - received_at);
+        }
+        request
+    }
+}
 
 impl VolumeRequest for HandOverAttachment {
     const NAME: &str = "HandOverAttachment";
@@ -46,7 +73,8 @@ impl VolumeRequest for HandOverAttachment {
         cluster: &Cluster,
         volume: &Volume,
     ) -> Result<Self::Response, OwnerError> {
-        let HandoverRequest { source, attachment, holder, endpoint, trigger, sent_at, .. } = self.0;
+        let HandoverRequest { source, attachment, holder, endpoint, trigger, sent_at, .. } =
+            self.into();
         let condition = match trigger {
             None => HandoverCondition::Always,
             Some(HandoverTrigger::Write { arrived_at }) => {

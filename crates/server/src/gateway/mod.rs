@@ -211,8 +211,8 @@ impl GatewayService {
                 let route_request = async {
                     let (volume, router) = (request.volume, &self.context.cluster.router);
                     let if_ownerless = IfOwnerless::Acquire(Placement::LightlyLoaded);
-                    let routed =
-                        router.call_owner(volume, HandOverAttachment(request), if_ownerless);
+                    let request = HandOverAttachment::new(request, &self.node.runtime);
+                    let routed = router.call_owner(volume, request, if_ownerless);
                     routed.await.map_err(convert_attachment_error)?.into_done()
                 };
                 encode_message(&Box::pin(route_request).await)

@@ -57,8 +57,8 @@ pub enum DetachKind {
     Clean { attachment: AttachmentId, link_number: u64 },
     /// Ends this attachment, whose gateway may hold writes that the volume lacks.
     Forced(AttachmentId),
-    /// Like `Forced`, but a resumed gateway can reverse it.
-    Expired(AttachmentId),
+    /// Like `Forced`, but a resumed gateway can reverse it. Fails if this absence has ended.
+    Expired(GatewayAbsence),
     /// Like `Forced`, unless the request has been refused. The request is recorded.
     Requested(AttachmentId, RequestId, Displacement),
 }
@@ -122,7 +122,7 @@ impl Volume {
     pub async fn detach(&self, kind: DetachKind) -> Result<(), VolumeError> {
         let (DetachKind::Clean { attachment: id, .. }
         | DetachKind::Forced(id)
-        | DetachKind::Expired(id)
+        | DetachKind::Expired(GatewayAbsence { attachment: id, .. })
         | DetachKind::Requested(id, ..)) = kind;
         self.run_serialized(async move |volume| {
             if !volume.is_attached(id) {
@@ -146,6 +146,9 @@ impl Volume {
                     Err(VolumeError::InUse)
                 }
                 DetachKind::Requested(_, request_id, _) => check_not_refused(state, request_id),
+                DetachKind::Expired(absence) if state.get_gateway_absence() != Some(absence) => {
+                    Err(VolumeError::InUse)
+                }
                 DetachKind::Forced(_) | DetachKind::Expired(_) => Ok(()),
             };
             volume.replace_attachment(check, None, kind).await

@@ -316,7 +316,7 @@ impl Volume {
                 runtime.mark_coverage("attachment_expired");
                 self.delay_after_failure(
                     "attachment expiry",
-                    self.detach(DetachKind::Expired(absence.attachment)).await,
+                    self.detach(DetachKind::Expired(absence)).await,
                 )
                 .await;
             }

@@ -7,14 +7,13 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use snapdisk_format::export::EndpointId;
-use snapdisk_format::keys::{get_log_state_key, get_manifest_key};
 use snapdisk_format::manifest::{Attachment, GatewayPosition, HandoverSource, Manifest};
 use snapdisk_format::{AttachmentId, ExportToken, Feature};
 use snapdisk_runtime::Instant;
 
 use super::attachment::update_latest_attachment;
 use super::state::State;
-use super::{GatewayEndpoint, Reply, Volume, VolumeError};
+use super::{GatewayEndpoint, Volume, VolumeError};
 
 /// Below a gateway's `call_timeout`, so that its repeated calls do not accumulate. A forwarded call
 /// outlives its caller, which may have withdrawn it meanwhile.
@@ -79,6 +78,10 @@ impl Volume {
                 }
                 None => Err(VolumeError::AttachmentEnded),
             }?;
+            // The gateway has taken an earlier refusal as final, whatever age this copy reports.
+            if state.is_handover_refused(id) {
+                return Err(VolumeError::SourceContinued);
+            }
             condition.check_state(state)
         };
         self.run_serialized(async move |volume| {
@@ -115,26 +118,24 @@ impl Volume {
                 let next = volume.get_manifest().value.clone();
                 volume.swap_manifest(next, None, edit).await.map(Some)
             };
-            // The round trip of `save_source_writes` has reached only the shard of the log.
-            if !volume.shares_log_shard() {
-                volume.probe_manifest(check, 0).await?;
+            let commit = async {
+                if volume.run_paused(check, commit_without_checkpoint).await?.is_none() {
+                    // The source still writes, or has detached. Under the manifest lock, a wait for the
+                    // log would block a release for a whole outage of the log's shard.
+                    runtime.mark_coverage("handover_with_checkpoint");
+                    let Ok(()) = volume.checkpoint_exclusively(check, edit).await?;
+                }
+                Ok(())
+            };
+            let result = commit.await;
+            if result == Err(VolumeError::SourceContinued) {
+                state.update(|state| state.record_handover_refusal(id));
             }
-            if volume.run_paused(check, commit_without_checkpoint).await?.is_none() {
-                // The source still writes, or has detached. Under the manifest lock, a wait for the
-                // log would block a release for a whole outage of the log's shard.
-                runtime.mark_coverage("handover_with_checkpoint");
-                let Ok(()) = volume.checkpoint_exclusively(check, edit).await?;
-            }
+            result?;
             volume.log_handover(source.attachment, id, &holder);
             Ok(())
         })
         .await
-    }
-
-    fn shares_log_shard(&self) -> bool {
-        let store = &self.0.context.store;
-        store.get_shard_index(&get_manifest_key(self.0.id))
-            == store.get_shard_index(&get_log_state_key(self.0.log.get_id()))
     }
 
     fn log_handover(&self, source: AttachmentId, attachment: AttachmentId, holder: &str) {
@@ -144,7 +145,7 @@ impl Volume {
     }
 
     /// Waits for the replay of `source`, and then until the writes that it has sent so far are durable.
-    /// It also waits for the end of a store outage, since a CAS cannot be withdrawn once it is sent.
+    /// It also writes the manifest, since the handover's CAS could not be withdrawn in an outage.
     async fn save_source_writes(&self, source: AttachmentId) -> Result<(), VolumeError> {
         let state = &self.0.state;
         let is_ready = |state: &State| {
@@ -156,8 +157,18 @@ impl Volume {
         let flush =
             |state: &mut State| state.check_not_ended().map(|()| state.flush_applied_writes());
         let sequence = state.update(flush)?;
-        let round_trip = self.confirm_reply(Reply::ManifestLookup, ());
-        futures::join!(state.wait_until_durable(sequence), round_trip).1
+        let deadline = self.0.context.runtime.now() + PREPARATION_TIMEOUT;
+        let probe = self.run_serialized(async move |volume| {
+            // The calls of a long outage queue for the lock.
+            if volume.0.context.runtime.now() > deadline {
+                return Err(VolumeError::HandoverTimeout);
+            }
+            match volume.get_manifest().find_attachment(source) {
+                Some(_) => volume.rewrite_manifest().await,
+                None => Ok(()),
+            }
+        });
+        futures::join!(state.wait_until_durable(sequence), probe).1
     }
 }
 

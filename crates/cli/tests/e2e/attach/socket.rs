@@ -240,10 +240,8 @@ async fn attachment_of_a_killed_gateway_expires() {
         client.get_volume("work").await.unwrap().attachment.is_none()
     })
     .await;
-    let writer = connect_client(&cluster.servers[0].nbd_address, "work").await.unwrap();
-    write_chunk(&writer, 0, 1).await;
-    writer.disconnect().await;
-    writer.wait_until_closed().await;
+    // Otherwise the same command would reverse the expiry.
+    std::fs::remove_dir_all(&super::resume::list_state_directories(&cluster)[0]).unwrap();
     let second = attach_volume(&cluster, "work --socket s").await;
     assert_ne!(second.uri.export_name, first.uri.export_name);
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use snapdisk_api::{DetachVolumeRequest, RequestId, RestoreVolumeRequest};
-use snapdisk_attach::GatewayError;
+use snapdisk_attach::{GatewayError, StartMode};
 use snapdisk_server::{Server, ServerConfig};
 
 use super::handover::{Host, disable_write_back, get_holder};
@@ -87,4 +87,42 @@ fn resume_is_refused_after_a_change_of_the_volume() {
             assert_eq!(get_holder(cluster).await, None);
         });
     }
+}
+
+#[test]
+fn resume_succeeds_at_any_step_of_the_expiry() {
+    for delay_milliseconds in (19_700..20_300).step_by(40) {
+        run_configured_cluster(1, configure_expiry, async |cluster| {
+            let host = Host::attach_source(cluster).await;
+            // An expiry probes the store if its pause would delay a client.
+            let _reader = cluster.connect(0, "v0").await;
+            host.process.pause();
+            cluster.network.reset_connections("source", &cluster.nodes[0].name);
+            cluster.runtime.sleep(Duration::from_millis(delay_milliseconds)).await;
+            let resumed = host.resume_as(cluster, "resumed").await.unwrap();
+            cluster.sleep(5.0).await;
+            resumed.expect_block(0, 1).await;
+        });
+    }
+}
+
+#[test]
+fn state_from_before_the_handover_is_resumed_after_the_expiry() {
+    run_configured_cluster(1, configure_expiry, async |cluster| {
+        let source = Host::attach_source(cluster).await;
+        let incoming = Host::attach_incoming(cluster, "incoming").await;
+        let state = incoming.gateway.get_resume_state();
+        source.gateway.detach().await.unwrap();
+        cluster.sleep(5.0).await;
+        incoming.process.pause();
+        cluster.sleep(60.0).await;
+        assert_eq!(get_holder(cluster).await, None);
+        let memory = incoming.memory.copy_content();
+        let mode = StartMode::Resume(state, Box::new(memory.clone()));
+        Host::start_gateway(cluster, "resumed", mode, memory)
+            .await
+            .unwrap()
+            .expect_block(0, 1)
+            .await;
+    });
 }

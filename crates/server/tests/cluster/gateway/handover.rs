@@ -23,7 +23,7 @@ pub(super) struct Host {
     pub process: Process,
     pub gateway: NbdGateway,
     pub client: Client,
-    memory: TestMemory,
+    pub memory: TestMemory,
 }
 
 impl Host {
@@ -42,7 +42,7 @@ impl Host {
         Self::start_gateway(cluster, name, mode, memory).await.unwrap()
     }
 
-    async fn start_gateway(
+    pub async fn start_gateway(
         cluster: &Cluster,
         name: &'static str,
         mode: StartMode,

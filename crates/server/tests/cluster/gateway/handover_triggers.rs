@@ -84,7 +84,7 @@ fn write_is_dropped_if_its_connection_closes_during_the_handover() {
             let mut incoming = Host::attach_incoming(cluster, "incoming").await;
             source.client.flush().await.unwrap();
             // The close falls into the round trip of the handover's CAS.
-            abandon_write(cluster, "incoming", 0.08).await;
+            abandon_write(cluster, "incoming", 0.13).await;
             if is_resumed {
                 incoming.process.pause();
             }
@@ -120,18 +120,46 @@ fn unread_write_of_a_closed_connection_does_not_follow_the_handover() {
 
 #[test]
 fn source_survives_a_migration_that_is_cancelled_in_a_store_outage() {
-    run_cluster(3, async |cluster| {
-        let source = Host::attach_source(cluster).await;
-        let _incoming = Host::attach_incoming(cluster, "incoming").await;
-        source.client.flush().await.unwrap();
-        set_store_available(cluster, false);
-        abandon_write(cluster, "incoming", 10.0).await;
-        cluster.sleep(10.0).await;
-        set_store_available(cluster, true);
-        cluster.sleep(30.0).await;
-        source.write_block(0, 2).await;
-        assert_eq!(get_holder(cluster).await.unwrap(), "source");
-    });
+    for operations in [vec![], vec![Operation::Put]] {
+        run_cluster(3, async |cluster| {
+            let source = Host::attach_source(cluster).await;
+            let _incoming = Host::attach_incoming(cluster, "incoming").await;
+            source.client.flush().await.unwrap();
+            let operations = operations.clone();
+            let faults = FaultConfig { is_unavailable: true, operations, ..Default::default() };
+            cluster.nodes.iter().for_each(|node| node.set_store_faults(faults.clone()));
+            abandon_write(cluster, "incoming", 10.0).await;
+            cluster.sleep(10.0).await;
+            set_store_available(cluster, true);
+            cluster.sleep(30.0).await;
+            source.write_block(0, 2).await;
+            assert_eq!(get_holder(cluster).await.unwrap(), "source");
+        });
+    }
+}
+
+#[test]
+fn call_that_waits_at_a_forwarder_does_not_displace_a_continued_source() {
+    for is_owner_reachable in [false, true] {
+        run_cluster(3, async |cluster| {
+            let source = Host::attach_source(cluster).await;
+            let incoming = Host::attach_incoming(cluster, "incoming").await;
+            source.client.flush().await.unwrap();
+            let owner = &cluster.nodes[0].name;
+            set_store_available(cluster, false);
+            cluster.sleep(2.0).await;
+            cluster.network.set_route_blocked("incoming", owner, !is_owner_reachable);
+            let write = incoming.client.write(0, create_block(3));
+            cluster.sleep(2.5).await;
+            let source_write = source.client.write(0, create_block(2));
+            cluster.sleep(2.0).await;
+            set_store_available(cluster, true);
+            assert!(write.await.is_err());
+            source_write.await.unwrap();
+            cluster.sleep(30.0).await;
+            source.expect_block(0, 2).await;
+        });
+    }
 }
 
 /// A kernel device never withdraws a write either.

@@ -54,6 +54,21 @@ fn attach_replaces_an_interrupted_one_at_any_step_of_its_commit() {
 }
 
 #[test]
+fn attach_replaces_a_dead_one_that_commits_during_its_call() {
+    run_cluster(1, async |cluster| {
+        cluster.create_volume("v0").await;
+        cluster.move_volume("v0", 0, 0).await;
+        let first = async { drop(attach_volume(cluster, 1, |_| {}).await) };
+        let second = async {
+            cluster.sleep(0.01).await;
+            attach_volume(cluster, 2, |it| it.dead_attachments.push(AttachmentId(1))).await
+        };
+        assert_eq!(futures::join!(first, second).1.err(), None);
+        assert!(cluster.get_event_count("gateway_attach_token_changed") > 0);
+    });
+}
+
+#[test]
 fn replaced_owner_does_not_report_an_attachment_as_ended() {
     run_cluster(3, async |cluster| {
         cluster.create_volume("v0").await;

@@ -154,7 +154,9 @@ impl Round<'_> {
         cluster.runtime.sleep(timeout * 2).await;
         cluster.store.find_manifest(&name)?.attachment.is_none().then_some(())?;
         if workload.random.draw_bool(0.5) {
-            let client = self.connect_without_token(&name).await?;
+            // The expiry has closed the reader's connection, so the bare name can be refused.
+            let export_name = format!("{name}+{}", cluster.store.find_manifest(&name)?.token);
+            let client = self.connect_without_token(&export_name).await?;
             client.write(0, create_block(NEW_VALUE)).await.ok()?;
             client.flush().await.ok()?;
             let is_resumed = self.start_gateway(&name, mode).await.is_some();

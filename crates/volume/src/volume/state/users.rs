@@ -35,6 +35,8 @@ pub(super) struct Users {
     last_gateway_contact: Option<Instant>,
     /// The last write of the current or latest attachment's gateway that followed an idle period.
     write_resumption: Option<Instant>,
+    /// The last incoming gateway that was refused because of `write_resumption`.
+    refused_incoming: Option<AttachmentId>,
     /// The time of the last change of the attachment in this epoch, and `incoming_count` at that time.
     attachment_change: Option<(Instant, usize)>,
 }
@@ -139,6 +141,14 @@ impl State {
 
     pub fn record_write_resumption(&mut self, now: Instant) {
         self.users.write_resumption = Some(now);
+    }
+
+    pub fn is_handover_refused(&self, incoming: AttachmentId) -> bool {
+        self.users.refused_incoming == Some(incoming)
+    }
+
+    pub fn record_handover_refusal(&mut self, incoming: AttachmentId) {
+        self.users.refused_incoming = Some(incoming);
     }
 
     /// Reports whether this owner has seen the attachment end beside at most one incoming gateway.
