@@ -25,11 +25,20 @@ That protects the data, but not the source's disk, and a kernel device never clo
 
 - The call carries the write's age. The owner refuses it if the source has resumed writing over 1 s after that write arrived. It compares two durations, and no clock readings of different hosts.
   Only a write after an idle second counts, and no replayed one, so a source that never stopped still loses. The gateway saves a device's arrival time with its state, within 2 s.
-- The owner makes one round trip to the store before it pauses the volume. Otherwise a call at the start of an outage sent a CAS, which cannot be withdrawn.
+- The owner writes the unchanged manifest before it pauses the volume. Otherwise a call at the start of an outage sent a CAS, which cannot be withdrawn.
 - A call whose preparation takes over 5 s fails. A forwarded copy is not cancelled with its caller, and waited for the end of the outage.
 
-**Cost.** In virtual time, with a store of 50 ms, the first write takes 202 ms instead of 152 ms. With unflushed writes it stays at 202 ms. Reads behind that write on its connection wait too.
-A write that is followed by `DISC` and a close before the handover is dropped.
+An independent test of the first fix, by a model, found three mistakes in these rules:
+
+| Mistake | Effect | Correction |
+|---|---|---|
+| A copy of the call kept its age while it waited at a forwarder. | After an outage of 6 s, it passed the check, in 12 of 12 volumes. If the direct copy had been refused, both gateways exited. | The forwarder adds its wait, and the owner remembers the gateway that it has refused. |
+| The first probe was a proof of ownership, for 50 ms less. | Replicas answer that without the store, and it passes while only PUTs fail. | It is a PUT of the manifest. |
+| A stopping gateway looked up a withdrawn handover with a trigger that the previous release ignores. | That server performed the handover. | It first reads whether the source has ended. |
+
+**Cost.** In virtual time, with a store of 50 ms, the first write takes 252 ms instead of 152 ms, or 202 ms with unflushed writes. Reads behind that write on its connection wait too.
+A first write that is followed at once by `DISC` and a half-close, as in libnbd's `shutdown`, gets no reply and is dropped. Behind a proxy that looks like a client that has exited,
+and applying it could replace a later write of the source.
 
 **What remains.** The source still loses its disk to a call that the owner has accepted. A kernel device's write is applied if the owner has changed since the source's last write, or if the write
 arrived under 2 s before a kill or while no gateway ran. Its writer has had no reply, and the driver does not say when it queued the request.

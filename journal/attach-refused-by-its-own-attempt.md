@@ -16,4 +16,4 @@ The owner compares its own two readings of the token, and not the caller's, sinc
 
 **Cost.** One round trip for those refusals.
 
-**Tests.** `attach_keeps_its_identifier_after_a_change_of_the_token` and `attach_replaces_an_interrupted_one_at_any_step_of_its_commit`.
+**Tests.** `attach_keeps_its_identifier_after_a_change_of_the_token`, `attach_replaces_a_dead_one_that_commits_during_its_call` and `attach_replaces_an_interrupted_one_at_any_step_of_its_commit`.

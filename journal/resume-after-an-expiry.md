@@ -18,9 +18,11 @@ deleted its retained writes and disconnected the device, although nothing else h
 recovery has followed, and the sector size and the single-writer setting are the same. The write number, the hash, a pending replay and the export name return. Plain connections end, as at any attach.
 A `detach` that names the expired attachment removes the record, since its caller relies on that gateway's end.
 
+An independent test of this fix, by a model, resumed gateways during the expiry's commit. Their link opened first and the expiry then ended it, in 9 of 24 tries, so the expiry now checks the absence again under its pause.
+
 A gateway that kept running still fails at its expiry, as the manual says. Its clients get the error, so that loss is not silent.
 
 **Cost.** A field of format version 5. Readers and snapshots between the expiry and the resume lack the unflushed writes if the owner had failed too.
 
 **Tests.** `gateway::expiry`, `resume_after_the_expiry_saves_the_writes`, and the mutation `expiry-reversed-after-write`. `attachment_of_a_killed_gateway_expires` required a new export name
-after an unused expiry, which was this bug. It now requires one after another client's write.
+after an unused expiry, which was this bug. It now removes the gateway's state first.
