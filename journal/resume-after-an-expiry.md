@@ -25,4 +25,4 @@ A gateway that kept running still fails at its expiry, as the manual says. Its c
 **Cost.** A field of format version 5. Readers and snapshots between the expiry and the resume lack the unflushed writes if the owner had failed too.
 
 **Tests.** `gateway::expiry`, `resume_after_the_expiry_saves_the_writes`, and the mutation `expiry-reversed-after-write`. `attachment_of_a_killed_gateway_expires` required a new export name
-after an unused expiry, which was this bug. It now removes the gateway's state first.
+after an unused expiry, which was this bug. It now removes the gateway's state and records first.

@@ -242,7 +242,7 @@ async fn forced_attach_resumes_unless_its_attachment_has_ended() {
     assert_ne!(attach_volume(&cluster, arguments).await.uri.export_name, first.uri.export_name);
 }
 
-pub fn list_state_directories(cluster: &Cluster) -> Vec<std::path::PathBuf> {
+fn list_state_directories(cluster: &Cluster) -> Vec<std::path::PathBuf> {
     let entries = std::fs::read_dir(cluster.get_directory().join("state")).unwrap();
     entries.map(|entry| entry.unwrap().path()).collect()
 }

@@ -240,8 +240,10 @@ async fn attachment_of_a_killed_gateway_expires() {
         client.get_volume("work").await.unwrap().attachment.is_none()
     })
     .await;
-    // Otherwise the same command would reverse the expiry.
-    std::fs::remove_dir_all(&super::resume::list_state_directories(&cluster)[0]).unwrap();
+    // With its state the command would reverse the expiry, and its records alone would change the name.
+    for name in ["state", "records"] {
+        std::fs::remove_dir_all(cluster.get_directory().join(name)).unwrap();
+    }
     let second = attach_volume(&cluster, "work --socket s").await;
     assert_ne!(second.uri.export_name, first.uri.export_name);
 }
