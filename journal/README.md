@@ -45,6 +45,7 @@ Each topic lists its basic designs first.
 - [A server with more load than CPUs](overload.md)
 - [Sequential writes on two cores](sequential-writes-on-two-cores.md)
 - [A smaller disk cache kept its space](smaller-disk-cache-kept-its-space.md)
+- [Two stalls with `commit_mode = checkpoint-per-flush`](checkpoint-per-flush.md)
 
 ## Ownership and takeover
 
@@ -70,6 +71,12 @@ Each topic lists its basic designs first.
 - [An outage of one shard fenced healthy servers](shard-outage-fenced-healthy-server.md)
 - [A starved server loses its lease](starved-server.md)
 - [Unforced requests displaced clients that were between two owners](use-checked-only-on-current-owner.md)
+- [A clone of a virtual machine could prove the exit of a running server](clone-proved-an-exit.md)
+- [`declare-lost NAME@ADDRESS` was refused for an awaited peer](declare-lost-with-an-address.md)
+- [Volumes waited for an operator although every server was back with its directory](exit-proofs-that-nobody-used.md)
+- [A restarted owner could not prove its exit without a peer set](owner-without-a-peer-set.md)
+- [A replaced owner committed past the seal of its rebuilt log](seal-of-a-rebuilt-log.md)
+- [The forced deletion of a damaged manifest fences its owner](unknown-owner-fence.md)
 
 ## Replication
 
@@ -114,6 +121,7 @@ Each topic lists its basic designs first.
 - [SIGTERM ended as a crash](shutdown-ended-as-crash.md)
 - [SIGTERM in the outage of one shard stalled the volumes of the others](shutdown-in-shard-outage.md)
 - [A closed standard output hid a failed drain](closed-output-hid-a-failed-drain.md)
+- [A move paused a volume for the whole outage of a shard](pauses-in-an-outage.md)
 
 ## Gateways
 
@@ -134,6 +142,18 @@ Each topic lists its basic designs first.
 - [`volume resize` returned before the gateway had the size](resize-returns-before-the-gateway-grows.md)
 - [A stalled gateway held its write buffer twice](stalled-gateway-held-its-buffer-twice.md)
 - [A cloned gateway's fsync succeeded, and its data was never stored](write-hash-chain.md)
+- [An incoming gateway applied an abandoned write over a saved one](abandoned-write-of-an-incoming-gateway.md)
+- [An attach was refused by its own earlier attempt](attach-refused-by-its-own-attempt.md)
+- [The source of a clean handover reported a loss](clean-handover-reported-as-a-loss.md)
+- [A detach waited for a read whose client had gone](detach-waited-for-a-read.md)
+- [A failed gateway kept its snapshot's hold](failed-gateway-kept-its-hold.md)
+- [An incoming gateway changed the sector size of its source](incoming-gateway-changed-the-sector-size.md)
+- [A late attempt of an attach deleted the hold of a mounted snapshot](late-attempt-deleted-a-hold.md)
+- [The loss of a closed log's state stranded a gateway](lost-log-state-stranded-a-gateway.md)
+- [A missing history entry kept the export name](missing-history-entry-kept-the-export-name.md)
+- [An expiry discarded the writes of a stopped agent](resume-after-an-expiry.md)
+- [A resume could not find its owner in a store outage](resume-missed-its-owner-in-an-outage.md)
+- [An unused incoming gateway took the volume from the migrated guest](unused-incoming-gateway-took-the-volume.md)
 
 ## Kernel devices and hosts
 
@@ -155,7 +175,7 @@ Each topic lists its basic designs first.
 - [A fork and its attachment in five round trips](fork-and-attach.md)
 - [A gateway acknowledged writes that it could not resume](full-state-directory.md)
 - [A gateway deadlocked on its own device](gateway-deadlocks-on-its-device.md)
-- [The handover of an attachment](handover-of-an-attachment.md)
+- [The handover of an attachment](handover-of-an-attachment.md) (partly superseded)
 - [One agent for the attachments of a host](host-agent.md)
 - [`host free` disconnected a device that was mounted through a loop device](host-free-and-loop-devices.md)
 - [`host free` in a container disconnected a running gateway's device](host-free-in-a-container.md)
@@ -189,6 +209,24 @@ Each topic lists its basic designs first.
 - [Resumed gateways of one snapshot swapped their devices](swapped-snapshot-devices.md)
 - [SIGTERM did not write back a loop device](write-back-of-loop-devices.md)
 - [SIGTERM in a container skipped devices that had no node there](write-back-with-a-private-dev.md)
+- [The agent exceeded its memory limit](agent-exceeded-its-memory-limit.md)
+- [A killed agent waited for the host's own server](agent-waited-for-the-local-server.md)
+- [A gateway followed a symbolic link at `PATH.export`](export-record-followed-a-link.md)
+- [The first stop request aborted a detach](first-stop-request-aborted-a-detach.md)
+- [`host free` disconnected the devices of a running agent](host-free-disconnected-a-running-agent.md)
+- [A restart of the agent guessed how an attachment had ended](interrupted-calls-of-the-agent.md)
+- [A logout deleted the retained writes](logout-deleted-the-state.md)
+- [An ordinary `PUT` joined an incoming attachment](put-joined-an-incoming-attachment.md)
+- [The readahead stayed low on Linux 6.12](readahead-on-linux-6-12.md)
+- [A reload of the agent closed healthy connections](reload-closed-healthy-connections.md)
+- [A reload served a device that had an I/O scheduler](reload-served-with-a-scheduler.md)
+- [A reload stalled attachments that were working](reload-stalled-working-attachments.md)
+- [The start of an agent repeated a forced attach](restart-repeated-a-forced-attach.md)
+- [Retained writes filled `/run`](retained-writes-filled-run.md)
+- [A copied container silently got the wrong sector size](sector-size-of-a-copied-container.md)
+- [A clean shutdown detached mounted volumes](shutdown-detached-mounted-volumes.md)
+- [The source's host disturbed a live migration](source-host-disturbed-a-migration.md)
+- [Stalled attachments stop the large requests of others (open)](stalled-attachments-stop-large-requests.md)
 
 ## Write order and abandoned writes
 
@@ -260,6 +298,7 @@ Each topic lists its basic designs first.
 - [Names and file types that were taken on trust](temporary-names.md)
 - [The API ignored unknown query parameters and bodies](unknown-api-parameters.md)
 - [A request of unproven age hid a failover](unproven-request-after-a-stopped-clock.md)
+- [A refused `volume set` had changed the settings](refused-update-changed-settings.md)
 
 ## Snapshots, compaction and GC
 
@@ -279,6 +318,12 @@ Each topic lists its basic designs first.
 - [Forks kept too much data, and `gc` did not end](space-of-forks.md)
 - [A wrong date that crossed a period boundary expired a history](wrong-date-across-a-period-boundary.md)
 - [One wrong date expired a history, and a backward step stopped a schedule](wrong-date-expired-history.md)
+- [Snapshots expired by a retention that had been replaced](expiry-by-a-replaced-retention.md)
+- [Frequent checkpoints starved the compaction beneath snapshots](history-rewrite-starved.md)
+- [Idle volumes silently missed their scheduled snapshots](outdated-schedule-timers.md)
+- [`snapshot run-schedules` failed for volumes that users deleted](run-of-schedules-failed-for-deleted-volumes.md)
+- [The size of an index entry counts the changes of a schedule](schedule-revision-in-the-index.md)
+- [One unavailable object stopped the maintenance of other volumes](unavailable-object-stopped-maintenance.md)
 
 ## Damage, lost objects and `check`
 
@@ -314,6 +359,8 @@ Each topic lists its basic designs first.
 - [Every empty listing is verified](verified-empty-listings.md)
 - [Wrong GET bodies made a server overwrite intact records](wrong-bodies-for-intact-records.md)
 - [A takeover stored a wrong response for a copy as its entry](wrong-body-for-an-entry-copy.md)
+- [A lost export record admitted an old client to other content](lost-export-record.md)
+- [The loss of an idle volume's manifest lost a month of its scheduled snapshots](lost-manifest-hid-scheduled-snapshots.md)
 
 ## Copies and restores of a bucket
 
@@ -338,6 +385,7 @@ Each topic lists its basic designs first.
 - [A corrupt object stalled its readers on a store without digests or CopyObject](store-without-copy-object.md)
 - [A server aborted at its limit on threads](thread-limit.md)
 - [Flushes were acknowledged for data that the store lacked](unverified-uploads.md)
+- [The check of an empty listing read delete markers and foreign keys](empty-listing-left-its-directory.md)
 
 ## Credentials and TLS
 
@@ -353,12 +401,40 @@ Each topic lists its basic designs first.
 - [A socket for everyone, a handshake that outlasted its certificate, and a secret in an error](socket-mode-expiry-and-secrets.md)
 - [A TLS 1.2 connection ended after 2^24 records](tls-record-limit.md)
 - [Clients without a credential locked out valid ones](unauthenticated-connections.md)
+- [A damaged manifest locked out limited credentials, and revealed another tenant's key](authorization-with-a-damaged-manifest.md)
+- [A deleted tenant's credentials covered a new tenant of that name](credentials-of-a-deleted-tenant.md)
+- [An export name revealed its attachment's identifier](export-name-revealed-the-attachment.md)
+- [The store's credentials went to any backup endpoint](store-credentials-sent-to-backup-endpoint.md)
 
 ## Tenants and backups
 
 - [Online, incremental backups](backups.md)
 - [Exact quotas without a transaction across volumes](tenant-quotas.md)
 - [Tenants' credentials, indexes and usage](tenants-labels-and-usage.md)
+- [Which backup supersedes which, and what a location stores for it](backup-retention.md)
+- [The backup after a `--full` repair inherited the damage](backup-after-full-inherits-damage.md)
+- [Four bugs of backups that were found by reading](backup-bugs-found-by-reading.md)
+- [Backup commands succeeded without volumes](backup-commands-hid-missing-volumes.md)
+- [A backup waited for a server that could not reach a shard](backup-waited-for-peer-without-shard.md)
+- [Bugs in the first fixes of backups](bugs-in-the-fixes-of-backups.md)
+- [A cancelled restore went on creating volumes](cancelled-restore-created-volumes.md)
+- [A prune that failed had already removed the intact backups](failed-prune-removed-backups.md)
+- [A server that could not use the location took every scheduled backup](failing-server-kept-backup-schedule.md)
+- [Forks of a live volume share nothing if they are copied one at a time](forks-copied-one-at-a-time.md)
+- [An intact backup could not be restored](intact-backup-could-not-be-restored.md)
+- [A late attempt of `backup schedule` applied twice](late-backup-schedule-request.md)
+- [A duplicate of `reset-export --after-restore` also reset a later restore](late-reset-after-a-restore.md)
+- [A short outage of the location failed a backup](location-outage-failed-a-backup.md)
+- [The loss of the schedule of backups was silent](lost-backup-schedule-was-silent.md)
+- [A lost index entry dropped a volume from all backups](lost-index-entry-dropped-volume-from-backups.md)
+- [The retry of a quota refusal got another error](repeated-quota-refusal.md)
+- [A restore into an empty cluster skipped its settings](restore-skipped-cluster-settings.md)
+- [A restore turned the scheduled snapshots off](restore-turned-snapshots-off.md)
+- [A rebuilt backup catalog could have lower run numbers than the lost one](run-numbers-of-a-rebuilt-catalog.md)
+- [A scheduled backup pruned with a replaced `--keep`](schedule-pruned-with-replaced-keep.md)
+- [A slow backup counted as the newest](slow-backup-counted-as-newest.md)
+- [Failed retries made a tenant's volume undeletable](unfinished-requests-filled-a-reservation.md)
+- [A verified fork could not be restored](verified-fork-could-not-be-restored.md)
 
 ## Upgrades
 
@@ -389,6 +465,7 @@ Each topic lists its basic designs first.
 - [Benchmarks of three versions](benchmarks-of-three-versions.md)
 - [Ceph RBD beside `replicated`](ceph-comparison.md)
 - [Where the time goes on 150 servers](where-the-time-goes.md)
+- [What the fixes of version 5 cost on the main job](cost-of-the-fixes-of-version-5.md)
 
 ## Tests
 
