@@ -29,9 +29,6 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const CREATION_INTERVAL: Duration = Duration::from_secs(1);
 /// A log that has had no volume for this long gives up its set.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Members keep their records until a log state proves the entries. So this many stored bytes end
-/// the deferral of that state, which bounds the replicas and the tail of a takeover.
-const MAX_UNPROVEN_BYTES: u64 = 16 << 20;
 
 pub(super) struct SetManager {
     committer: Arc<Committer>,
@@ -60,13 +57,6 @@ struct Attempts {
     last_version: u64,
     next_time: Instant,
     avoided_servers: Vec<String>,
-}
-
-/// The counters of a log before the creation of a log state.
-struct ProofPoint {
-    time: Instant,
-    stored_bytes: u64,
-    store_commit_count: u64,
 }
 
 impl SetManager {
@@ -140,7 +130,6 @@ impl SetManager {
     /// Advances the trim point, and repairs a damaged state. An idle log needs no PUT.
     pub async fn trim_periodically(&self) -> Result<(), Fenced> {
         let log = &self.committer.log;
-        let mut last_proof = self.get_proof_point();
         loop {
             log.runtime.sleep(log.config.lease_duration / RENEWALS_PER_LEASE).await;
             let version = self.confirmed_state.lock().version;
@@ -149,34 +138,8 @@ impl SetManager {
                 Err(error) => error.is_damage(),
             };
             let _lock = self.swap_lock.lock().await;
-            let proof = self.get_proof_point();
-            if is_damaged || !self.can_defer_state(&last_proof, &proof) {
-                self.swap_state(None, is_damaged).await?;
-                last_proof = proof;
-            }
+            self.swap_state(None, is_damaged).await?;
         }
-    }
-
-    fn get_proof_point(&self) -> ProofPoint {
-        let log = &self.committer.log;
-        ProofPoint {
-            time: log.runtime.now(),
-            stored_bytes: log.get_stored_bytes(),
-            store_commit_count: self.committer.get_status(0).store_commit_count,
-        }
-    }
-
-    /// If the set has acknowledged every record since `last`, its members hold all that no state
-    /// proves. One state in each lease duration then suffices. See `journal/put-rate.md`.
-    fn can_defer_state(&self, last: &ProofPoint, current: &ProofPoint) -> bool {
-        let log = &self.committer.log;
-        let state = self.confirmed_state.lock().clone();
-        current.store_commit_count == last.store_commit_count
-            && current.time - last.time < log.config.lease_duration
-            && current.stored_bytes - last.stored_bytes < MAX_UNPROVEN_BYTES
-            && log.list_sources().is_some_and(|sources| {
-                sources.iter().map(|(volume, _)| volume).eq(state.volumes.iter())
-            })
     }
 
     fn get_provider_if_needed(&self, control: &mut Control) -> Option<Arc<dyn ReplicaProvider>> {

@@ -177,6 +177,22 @@ fn replicas_keep_a_commit_until_the_log_state_proves_its_entry() {
 }
 
 #[test]
+fn log_state_proves_each_entry_within_a_renewal_interval() {
+    run_configured_cluster(3, use_separate_domains, async |cluster| {
+        let client = connect_replicated_volume(cluster, 0, VOLUME, VOLUME_BYTES).await;
+        let log = cluster.read_manifest(VOLUME).await.get_owner_log().unwrap();
+        for entry_count in 1..=10 {
+            client.write(0, create_block(entry_count)).await.unwrap();
+            client.flush().await.unwrap();
+            // The entry's delay and the interval of 0.5 s, with a round trip for each of three requests.
+            cluster.sleep(0.25 + 0.5 + 0.2).await;
+            let state = read_log_state(&cluster.store, log).await.unwrap();
+            assert_eq!(state.stored_end.0, entry_count);
+        }
+    });
+}
+
+#[test]
 fn commit_survives_an_owner_that_is_cut_off_from_the_store() {
     run_configured_cluster(3, use_separate_domains, async |cluster| {
         let manifest = commit_to_replicas(cluster).await;
