@@ -38,7 +38,8 @@ An independent test of the first fix, by a model, found three mistakes in these 
 
 **Cost.** In virtual time, with a store of 50 ms, the first write takes 252 ms instead of 152 ms, or 202 ms with unflushed writes. Reads behind that write on its connection wait too.
 A first write that is followed at once by `DISC` and a half-close, as in libnbd's `shutdown`, gets no reply and is dropped. Behind a proxy that looks like a client that has exited,
-and applying it could replace a later write of the source.
+and applying it could replace a later write of the source. That is a regression, and a [known issue](../docs/known-issues.md). A fix that has not been tried: let such a write request the handover
+only if the source has had no write at all since its arrival, which needs the exact times of both.
 
 **What remains.** The source still loses its disk to a call that the owner has accepted. A kernel device's write is applied if the owner has changed since the source's last write, or if the write
 arrived under 2 s before a kill or while no gateway ran. Its writer has had no reply, and the driver does not say when it queued the request.

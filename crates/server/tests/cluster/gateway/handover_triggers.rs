@@ -333,3 +333,26 @@ fn source_continues_while_a_handover_waits_for_the_shard_of_the_volume() {
     }
     assert!(run_count.get() > 0);
 }
+
+mod known_issues {
+    use snapdisk_nbd::ClientHandshake;
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+    use crate::abandoned_writes::send_writes_and_half_close;
+
+    #[test]
+    #[should_panic(expected = "the write before DISC has no reply")]
+    fn first_write_before_disc_and_a_half_close_is_answered() {
+        run_cluster(3, async |cluster| {
+            let _source = Host::attach_source(cluster).await;
+            let _incoming = Host::attach_incoming(cluster, "incoming").await;
+            let network = cluster.network.get_host_network("incoming");
+            let connection = network.connect("incoming").await.unwrap();
+            let handshake = ClientHandshake::start(connection).await.unwrap();
+            let transmission = handshake.open_export("v0").await.unwrap();
+            let mut reader = send_writes_and_half_close(transmission, 1, true).await;
+            assert!(reader.read_u8().await.is_ok(), "the write before DISC has no reply");
+        });
+    }
+}
