@@ -36,6 +36,13 @@ An independent test of the first fix, by a model, found three mistakes in these 
 | The first probe was a proof of ownership, for 50 ms less. | Replicas answer that without the store, and it passes while only PUTs fail. | It is a PUT of the manifest. |
 | A stopping gateway looked up a withdrawn handover with a trigger that the previous release ignores. | That server performed the handover. | It first reads whether the source has ended. |
 
+A second independent test, by a model, found that the first correction refused too much. The owner also refused a withdrawn call, whose answer no gateway receives, and recorded that under the
+attachment's ID. The next migration through that gateway, or through its resumed process, then got EIO for its first write, in 10 of 12 volumes. The owner now records the latest refused `arrived_at` with the ID,
+and refuses only calls up to that time. Equality would not do: a second refusal would replace the record, and admit a late copy of the first call. A later write is judged by its own age.
+Both times are readings of one host's `CLOCK_BOOTTIME`, which a resume continues. With a lower clock, as after a reboot, the later write is still refused. A simulated process has a random clock origin,
+so the tests in virtual time omit the resume. A call without a trigger is still refused by the ID, since a forwarder of format version 4 drops the trigger from a copy.
+`models/handover.pml` is unchanged: it has no refusal, and lets every copy apply at any later time, so its assertions do not depend on this record.
+
 **Cost.** In virtual time, with a store of 50 ms, the first write takes 252 ms instead of 152 ms, or 202 ms with unflushed writes. Reads behind that write on its connection wait too.
 A first write that is followed at once by `DISC` and a half-close, as in libnbd's `shutdown`, gets no reply and is dropped. Behind a proxy that looks like a client that has exited,
 and applying it could replace a later write of the source. That is a regression, and a [known issue](../docs/known-issues.md). A fix that has not been tried: let such a write request the handover

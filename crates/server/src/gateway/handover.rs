@@ -80,7 +80,8 @@ impl VolumeRequest for HandOverAttachment {
             Some(HandoverTrigger::Write { arrived_at }) => {
                 let age = sent_at.saturating_sub(arrived_at);
                 let now = cluster.node.runtime.now();
-                HandoverCondition::SourceIdleSince(Instant(now.0.saturating_sub(age)))
+                let time = Instant(now.0.saturating_sub(age));
+                HandoverCondition::SourceIdleSince { time, arrived_at }
             }
             Some(HandoverTrigger::Detach) => HandoverCondition::SoleIncomingGateway,
             Some(HandoverTrigger::Lookup) => HandoverCondition::Never,

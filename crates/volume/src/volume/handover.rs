@@ -24,18 +24,30 @@ const SOURCE_WRITE_DELAY: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum HandoverCondition {
     Always,
-    /// The source has not resumed its writes since the incoming gateway's write, which arrived at this time.
-    SourceIdleSince(Instant),
+    /// The source has not resumed its writes since the incoming gateway's write arrived.
+    SourceIdleSince {
+        /// The arrival by the owner's clock, which is too late for a copy that was delayed in transit.
+        time: Instant,
+        /// The arrival by the gateway's clock, which is equal in all copies of a call.
+        arrived_at: Duration,
+    },
     /// The source has detached, and no second incoming gateway was connected at that time.
     SoleIncomingGateway,
     Never,
 }
 
 impl HandoverCondition {
-    fn check_state(self, state: &State) -> Result<(), VolumeError> {
+    fn check_state(self, state: &State, incoming: AttachmentId) -> Result<(), VolumeError> {
+        let refused_arrival = state.get_refused_arrival(incoming);
         match self {
+            // A forwarder of format version 4 drops the trigger, so this can be a refused call's copy.
+            Self::Always if refused_arrival.is_some() => Err(VolumeError::SourceContinued),
             Self::Always => Ok(()),
-            Self::SourceIdleSince(time) => match state.get_write_resumption() {
+            // The gateway has withdrawn this call or taken its refusal as final, whatever `time` is.
+            Self::SourceIdleSince { arrived_at, .. } if Some(arrived_at) <= refused_arrival => {
+                Err(VolumeError::SourceContinued)
+            }
+            Self::SourceIdleSince { time, .. } => match state.get_write_resumption() {
                 Some(resumed_at) if resumed_at > time + SOURCE_WRITE_DELAY => {
                     Err(VolumeError::SourceContinued)
                 }
@@ -78,11 +90,7 @@ impl Volume {
                 }
                 None => Err(VolumeError::AttachmentEnded),
             }?;
-            // The gateway has taken an earlier refusal as final, whatever age this copy reports.
-            if state.is_handover_refused(id) {
-                return Err(VolumeError::SourceContinued);
-            }
-            condition.check_state(state)
+            condition.check_state(state, id)
         };
         self.run_serialized(async move |volume| {
             if volume.get_manifest().find_attachment(id).is_some() {
@@ -128,8 +136,10 @@ impl Volume {
                 Ok(())
             };
             let result = commit.await;
-            if result == Err(VolumeError::SourceContinued) {
-                state.update(|state| state.record_handover_refusal(id));
+            if result == Err(VolumeError::SourceContinued)
+                && let HandoverCondition::SourceIdleSince { arrived_at, .. } = condition
+            {
+                state.update(|state| state.record_handover_refusal(id, arrived_at));
             }
             result?;
             volume.log_handover(source.attachment, id, &holder);

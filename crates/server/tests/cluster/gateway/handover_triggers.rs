@@ -7,12 +7,17 @@ use snapdisk_api::{RequestId, UpdateVolumeRequest};
 use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_format::keys::{get_log_state_key, get_manifest_key};
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::manifest::SectorSizeRecord::{Detected4096, Requested512, Requested4096};
 use snapdisk_nbd::Client;
+use snapdisk_protocol::gateway::{
+    Call, EndpointId, Export, HandoverRequest, HandoverTrigger, Refusal,
+};
 use snapdisk_server::Server;
 use snapdisk_store::Operation;
 
 use super::handover::{Host, get_holder};
+use super::snapshot_leases::send_gateway_call;
 use crate::harness::{Cluster, create_block, run_cluster, run_seed};
 
 const ABANDONED_VALUE: u64 = 9;
@@ -160,6 +165,73 @@ fn call_that_waits_at_a_forwarder_does_not_displace_a_continued_source() {
             source.expect_block(0, 2).await;
         });
     }
+}
+
+#[test]
+fn refusal_of_a_withdrawn_call_does_not_fail_the_next_migration() {
+    for is_source_detached in [false, true] {
+        run_cluster(3, async |cluster| {
+            let source = Host::attach_source(cluster).await;
+            let incoming = Host::attach_incoming(cluster, "incoming").await;
+            source.client.flush().await.unwrap();
+            cluster.sleep(2.0).await;
+            let faults = FaultConfig {
+                is_unavailable: true,
+                operations: vec![Operation::Put],
+                key_substring: "manifest".into(),
+                ..Default::default()
+            };
+            cluster.nodes.iter().for_each(|node| node.set_store_faults(faults.clone()));
+            abandon_write(cluster, "incoming", 1.0).await;
+            cluster.sleep(0.7).await;
+            source.write_block(0, 2).await;
+            set_store_available(cluster, true);
+            cluster.sleep(20.0).await;
+            assert_eq!(get_holder(cluster).await.unwrap(), "source");
+
+            if is_source_detached {
+                source.gateway.detach().await.unwrap();
+                cluster.sleep(5.0).await;
+            }
+            let result = incoming.client.write(0, create_block(3)).await;
+            assert!(result.is_ok(), "the next migration's first write failed: {result:?}");
+            incoming.expect_block(0, 3).await;
+        });
+    }
+}
+
+/// A copy that was sent at once and delayed in transit reports an age of 0.
+#[test]
+fn late_copy_of_a_refused_call_does_not_displace_the_source() {
+    run_cluster(1, async |cluster| {
+        let source = Host::attach_source(cluster).await;
+        let state = Host::attach_incoming(cluster, "incoming").await.gateway.get_resume_state();
+        let Export::Volume { volume, attachment } = state.export else { unreachable!() };
+        let send_call = async |arrival_seconds: Option<u64>, age_seconds: u64| {
+            let arrival = arrival_seconds.map(Duration::from_secs);
+            let call = Call::TakeOver(HandoverRequest {
+                volume,
+                source: state.handover_source.unwrap(),
+                attachment,
+                holder: "incoming".into(),
+                endpoint: EndpointId::new("incoming"),
+                trigger: arrival.map(|arrived_at| HandoverTrigger::Write { arrived_at }),
+                sent_at: arrival.unwrap_or_default() + Duration::from_secs(age_seconds),
+            });
+            send_gateway_call::<Incarnation>(cluster, call).await.err()
+        };
+        cluster.sleep(10.0).await;
+        source.write_block(0, 2).await;
+        for arrival_seconds in [100, 102] {
+            assert_eq!(send_call(Some(arrival_seconds), 5).await, Some(Refusal::SourceContinued));
+        }
+        for arrival_seconds in [Some(100), Some(102), Some(101), None] {
+            assert_eq!(send_call(arrival_seconds, 0).await, Some(Refusal::SourceContinued));
+        }
+        assert_eq!(get_holder(cluster).await.unwrap(), "source");
+        assert_eq!(send_call(Some(110), 0).await, None);
+        assert_eq!(get_holder(cluster).await.unwrap(), "incoming");
+    });
 }
 
 /// A kernel device never withdraws a write either.

@@ -35,8 +35,9 @@ pub(super) struct Users {
     last_gateway_contact: Option<Instant>,
     /// The last write of the current or latest attachment's gateway that followed an idle period.
     write_resumption: Option<Instant>,
-    /// The last incoming gateway that was refused because of `write_resumption`.
-    refused_incoming: Option<AttachmentId>,
+    /// The last incoming gateway that was refused because of `write_resumption`, and the latest
+    /// `arrived_at` of its refused calls.
+    refused_incoming: Option<(AttachmentId, Duration)>,
     /// The time of the last change of the attachment in this epoch, and `incoming_count` at that time.
     attachment_change: Option<(Instant, usize)>,
 }
@@ -143,12 +144,14 @@ impl State {
         self.users.write_resumption = Some(now);
     }
 
-    pub fn is_handover_refused(&self, incoming: AttachmentId) -> bool {
-        self.users.refused_incoming == Some(incoming)
+    /// Returns the latest `arrived_at` of the refused calls of `incoming`, by that gateway's clock.
+    pub fn get_refused_arrival(&self, incoming: AttachmentId) -> Option<Duration> {
+        self.users.refused_incoming.filter(|(id, _)| *id == incoming).map(|(_, arrival)| arrival)
     }
 
-    pub fn record_handover_refusal(&mut self, incoming: AttachmentId) {
-        self.users.refused_incoming = Some(incoming);
+    pub fn record_handover_refusal(&mut self, incoming: AttachmentId, arrived_at: Duration) {
+        let latest_arrival = self.get_refused_arrival(incoming).unwrap_or_default().max(arrived_at);
+        self.users.refused_incoming = Some((incoming, latest_arrival));
     }
 
     /// Reports whether this owner has seen the attachment end beside at most one incoming gateway.
