@@ -154,6 +154,7 @@ Each topic lists its basic designs first.
 - [An expiry discarded the writes of a stopped agent](resume-after-an-expiry.md)
 - [A resume could not find its owner in a store outage](resume-missed-its-owner-in-an-outage.md)
 - [An unused incoming gateway took the volume from the migrated guest](unused-incoming-gateway-took-the-volume.md)
+- [An attachment that started again kept the content token](restarted-attachment-kept-the-content-token.md)
 
 ## Kernel devices and hosts
 

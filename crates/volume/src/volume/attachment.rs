@@ -257,6 +257,13 @@ impl Volume {
             let token = ExportToken(self.0.context.runtime.random_u64());
             let earlier_gateway_token = manifest.gateway_token;
             let ended = manifest.replace_attachment(attachment, is_clean, token);
+            // An attach keeps its identifier after a lost reply, so it can start an ended attachment
+            // again. The identifier then does not change the content token.
+            if (manifest.latest_attachment.as_ref())
+                .is_some_and(|latest| manifest.find_attachment(latest.id).is_some())
+            {
+                manifest.revoke_all_tokens(token);
+            }
             update_latest_attachment(manifest, ended.as_ref(), endpoint.flatten());
             if is_clean {
                 manifest.clean_ends.last_detach = ended.map(|ended| ended.position);

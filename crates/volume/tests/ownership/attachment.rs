@@ -39,6 +39,37 @@ fn new_link_ends_the_reads_writes_and_detach_of_the_earlier_one() {
 }
 
 #[test]
+fn attach_with_the_identifier_of_an_ended_attachment_changes_the_content_token() {
+    run_test(async |fixture| {
+        let server = fixture.start_server("a").await;
+        let volume = attach(&server).await.unwrap().get_volume().clone();
+        volume.detach(DetachKind::Forced(ATTACHMENT)).await.unwrap();
+        let content_token = volume.get_manifest().get_content_token();
+        attach(&server).await.unwrap();
+        assert_ne!(volume.get_manifest().get_content_token(), content_token);
+    });
+}
+
+/// A known issue: the manifest has only the latest attachment's identifier.
+#[test]
+#[should_panic(expected = "the content token has returned")]
+fn attach_with_the_identifier_of_an_earlier_attachment_repeats_no_content_token() {
+    run_test(async |fixture| {
+        let server = fixture.start_server("a").await;
+        let volume = attach(&server).await.unwrap().get_volume().clone();
+        volume.detach(DetachKind::Forced(ATTACHMENT)).await.unwrap();
+        let content_token = volume.get_manifest().get_content_token();
+        let (attachment, token) = (AttachmentId(6), volume.get_manifest().token);
+        volume.attach(attachment, "other".to_owned(), None, token, false).await.unwrap();
+        let session = volume.open_session(SessionKind::Gateway { attachment }).await.unwrap();
+        session.detach_gateway(attachment).await.unwrap();
+        attach(&server).await.unwrap();
+        let is_repeated = volume.get_manifest().get_content_token() == content_token;
+        assert!(!is_repeated, "the content token has returned");
+    });
+}
+
+#[test]
 fn manifest_keeps_the_hash_of_the_last_write() {
     run_test(async |fixture| {
         let server = fixture.start_server("a").await;

@@ -1,0 +1,13 @@
+# An attachment that started again kept the content token
+
+**Found by** the simulator, in one seed of 1,000, before any release. A name without a token accepted a reconnecting client after the start of an attachment.
+
+**Cause.** Since [an attach keeps its identifier](attach-refused-by-its-own-attempt.md), this order is possible: the attach commits, its reply is lost, an operator ends that attachment by force, and the next attempt
+starts it again. A client that had connected in between had seen a content token with that identifier, and the second start left it unchanged.
+
+**Fix.** An attach with the identifier of the latest attachment also replaces the gateway token. No gateway has used that one, so no export name is lost. A new identifier for the retry was rejected: it is what orphaned attachments.
+
+**Test.** `attach_with_the_identifier_of_an_ended_attachment_changes_the_content_token`.
+
+**Open.** By reading, the token also repeats if another gateway attaches and detaches cleanly between the two starts, all within the one call. Replacing the gateway token at the first attach after
+any unclean end would cover that. It was not built, since a manifest of format version 3 does not record whether its last end was clean.
