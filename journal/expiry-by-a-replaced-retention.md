@@ -22,3 +22,6 @@ no longer carries the cluster's, which it would have used if the volume had retu
 **Cost.** The scheduled snapshot of an idle volume is committed up to 2.5 s later, and that of an owned volume one round trip later.
 
 **Limit.** A commit that was planned before the reply can still arrive after it. It removes only what had expired before the change.
+
+**A test counted parts of nights.** `night_costs_at_most_five_requests_for_an_unchanged_volume` then failed with 6,016 snapshots instead of 6,000 ± 10. Its window began while snapshots were due, and the wait for the
+settings shifts them by a varying time. The window now begins outside that period, and the count must be exact.

@@ -73,6 +73,10 @@ fn night_costs_at_most_five_requests_for_an_unchanged_volume() {
         let idle_counts = count_daily_requests(cluster, 3).await;
         create_written_volumes(cluster, VOLUME_COUNT).await;
         cluster.sleep(8.0 * DAY_SECONDS as f64).await;
+        // Snapshots are due in the first quarter of a day, and wait for a read of the settings. So
+        // only a count from the day's second half covers whole nights.
+        let get_second_of_day = || cluster.runtime.get_unix_time().as_secs() % DAY_SECONDS;
+        cluster.wait_until(async || get_second_of_day() == DAY_SECONDS * 3 / 4).await;
         let initial_count = cluster.get_event_count("scheduled_snapshot_created");
         // Each volume has one collection in this time.
         let counts = count_daily_requests(cluster, 30).await;
@@ -81,7 +85,7 @@ fn night_costs_at_most_five_requests_for_an_unchanged_volume() {
         println!("GET, PUT, LIST and DELETE requests for each volume and night: {counts:.2?}");
         assert!(counts.iter().sum::<f64>() <= 5.0);
         let created_count = cluster.get_event_count("scheduled_snapshot_created") - initial_count;
-        assert!(created_count.abs_diff(30 * VOLUME_COUNT as u64) <= 10, "{created_count}");
+        assert_eq!(created_count, 30 * VOLUME_COUNT as u64);
         for index in 0..VOLUME_COUNT {
             let manifest = cluster.read_manifest(&format!("v{index}")).await;
             assert!(
