@@ -31,3 +31,6 @@ lose and no backup has (`credentials_of_a_deleted_tenant_stay_revoked_after_the_
 adding to them at 1,000. Beyond that, and for a deletion by the previous release, the record remains the only evidence.
 The first form of that had no wait, and the second server still admitted the old credential directly after the creation. So each creation of a name with a revocation waits.
 A restore omits the revocations of tenants that exist, which another cluster's deletion must not lock out (`restore_adds_no_revocation_of_an_existing_tenant`).
+
+**A restore dropped the revocation.** Another independent test, by a model, restored a backup into a cluster that already had the tenant. The restore spared every existing tenant, so the first
+customer's credential read the second one's restored volume. It now spares only the tenants that have no volume in the backup. The test is `restore_adds_the_revocation_of_an_existing_tenant_whose_volumes_it_has`.

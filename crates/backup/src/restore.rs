@@ -25,6 +25,8 @@ pub struct RestoredSettings {
     /// Otherwise only the revoked credentials are added.
     pub is_whole_cluster: bool,
     pub is_retention_unknown: bool,
+    /// The tenants of the backup's volumes.
+    pub tenants: BTreeSet<String>,
 }
 
 /// `apply_settings` returns the names of the settings that it leaves different from the backup's.
@@ -122,7 +124,8 @@ async fn read_settings(
     // Another retention could expire the snapshots of the volumes that the cluster already has.
     let is_whole_cluster =
         has_all_names && scope.selection.is_none() && !has_user_volume(context).await?;
-    Ok(RestoredSettings { settings, is_whole_cluster, is_retention_unknown })
+    let tenants = selection.entries.values().filter_map(|it| it.tenant.clone()).collect();
+    Ok(RestoredSettings { settings, is_whole_cluster, is_retention_unknown, tenants })
 }
 
 struct Restorer<'a> {

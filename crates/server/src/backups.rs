@@ -217,14 +217,15 @@ impl BackupService {
         &self,
         restored: RestoredSettings,
     ) -> Result<Vec<String>, ApiError> {
-        let RestoredSettings { mut settings, is_whole_cluster, is_retention_unknown } = restored;
+        let RestoredSettings { mut settings, is_whole_cluster, is_retention_unknown, tenants } =
+            restored;
         let current = self.cluster.settings.get_settings().await?;
         for name in &current.revoked_credentials {
             settings.revoked_credentials.remove(name);
         }
         if !settings.revoked_credentials.is_empty() {
             let (node, names) = (&self.cluster.node, &mut settings.revoked_credentials);
-            crate::tenants::remove_revocations_of_existing_tenants(node, names).await?;
+            crate::tenants::remove_revocations_of_existing_tenants(node, names, &tenants).await?;
         }
         let revoke_credentials = settings.revoked_credentials.into_iter().collect();
         let mut request = UpdateSettingsRequest { revoke_credentials, ..Default::default() };

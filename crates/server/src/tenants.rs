@@ -196,12 +196,17 @@ impl TenantOperations {
 }
 
 /// Removes from another cluster's `revoked_names` those that would revoke a tenant of this cluster.
+/// Those of `restored_tenants` remain, since they protect the restored volumes.
 pub(crate) async fn remove_revocations_of_existing_tenants(
     Node { runtime, store, .. }: &Node,
     revoked_names: &mut BTreeSet<String>,
+    restored_tenants: &BTreeSet<String>,
 ) -> Result<(), ApiError> {
     for object in store.list_all(TENANTS_PREFIX, None).await.map_err(ObjectError::from)?.iter() {
         let Some(tenant) = object.key.strip_prefix(TENANTS_PREFIX) else { continue };
+        if restored_tenants.contains(tenant) {
+            continue;
+        }
         for time in list_tenant_revocations(revoked_names, tenant) {
             if tenants::read_tenant_state(runtime, store, tenant).await.is_ok() {
                 revoked_names.remove(&format_tenant_revocation(tenant, time));

@@ -434,6 +434,25 @@ fn restore_adds_no_revocation_of_an_existing_tenant() {
 }
 
 #[test]
+fn restore_adds_the_revocation_of_an_existing_tenant_whose_volumes_it_has() {
+    run_cluster(1, async |cluster| {
+        let names = vec![format_tenant_revocation("acme", 1)];
+        let request =
+            UpdateSettingsRequest { revoke_credentials: names.clone(), ..Default::default() };
+        let update = async |it: Server| it.update_settings(RequestId(1), request).await;
+        cluster.nodes[0].call(update).await.unwrap();
+        cluster.create_tenant(0, 0).await;
+        cluster.expect_change("a", Change::Create(MIB)).await;
+        cluster.back_up_all().await;
+        cluster.replace_cluster().await;
+        cluster.create_tenant(0, 0).await;
+        cluster.request_restore(Default::default()).await.unwrap();
+        let settings = cluster.nodes[0].call(async |it| it.get_settings().await).await.unwrap();
+        assert_eq!(settings.revoked_credentials, names);
+    });
+}
+
+#[test]
 fn label_that_is_set_again_has_one_entry() {
     run_cluster(1, async |cluster| {
         cluster.create_tenant(0, 0).await;
