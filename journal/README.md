@@ -122,6 +122,7 @@ Each topic lists its basic designs first.
 - [SIGTERM in the outage of one shard stalled the volumes of the others](shutdown-in-shard-outage.md)
 - [A closed standard output hid a failed drain](closed-output-hid-a-failed-drain.md)
 - [A move paused a volume for the whole outage of a shard](pauses-in-an-outage.md)
+- [A fork stalls if one shard has its source and its owner's log](fork-stalled-with-its-source-and-log.md)
 
 ## Gateways
 

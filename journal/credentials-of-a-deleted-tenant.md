@@ -34,3 +34,6 @@ A restore omits the revocations of tenants that exist, which another cluster's d
 
 **A restore dropped the revocation.** Another independent test, by a model, restored a backup into a cluster that already had the tenant. The restore spared every existing tenant, so the first
 customer's credential read the second one's restored volume. It now spares only the tenants that have no volume in the backup. The test is `restore_adds_the_revocation_of_an_existing_tenant_whose_volumes_it_has`.
+
+**Open: that rule is too wide.** A third independent test, by a model, restored one volume without a tenant, and so revoked the credentials of the target's own tenant of a reused name. `read_settings` takes the tenants
+of the whole backup, and should take only those of the selected volumes. That has not been built.
