@@ -35,5 +35,14 @@ A restore omits the revocations of tenants that exist, which another cluster's d
 **A restore dropped the revocation.** Another independent test, by a model, restored a backup into a cluster that already had the tenant. The restore spared every existing tenant, so the first
 customer's credential read the second one's restored volume. It now spares only the tenants that have no volume in the backup. The test is `restore_adds_the_revocation_of_an_existing_tenant_whose_volumes_it_has`.
 
-**Open: that rule is too wide.** A third independent test, by a model, restored one volume without a tenant, and so revoked the credentials of the target's own tenant of a reused name. `read_settings` takes the tenants
-of the whole backup, and should take only those of the selected volumes. That has not been built.
+**That rule was too wide.** A third independent test, by a model, restored one volume without a tenant, and so revoked the credentials of the target's own tenant of a reused name. `read_settings` took the tenants
+of the whole backup. It now takes those of the volumes that the restore creates, which also omits a selected volume whose name is taken (`restore_without_a_volume_of_an_existing_tenant_does_not_revoke_it`).
+An error in the read of a local tenant's record also counted as its absence, and added the revocation.
+
+If the restored volume belongs to that tenant, a credential has only a name and a time, so the deleted customer's cannot be told from the local tenant's.
+
+| Option | Verdict |
+|---|---|
+| Add the revocation | It locks running hosts out. It stays the rule for a local tenant that was created after the revocation, as in a disaster recovery. |
+| Omit it | The deleted customer can read the restored volume. |
+| **Refuse the restore before any change, and name the entry** | Chosen for an older local tenant. It costs one command (`restore_into_a_tenant_that_precedes_its_revocation_is_refused`). |

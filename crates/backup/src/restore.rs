@@ -25,7 +25,7 @@ pub struct RestoredSettings {
     /// Otherwise only the revoked credentials are added.
     pub is_whole_cluster: bool,
     pub is_retention_unknown: bool,
-    /// The tenants of the backup's volumes.
+    /// The tenants of the volumes that the restore creates.
     pub tenants: BTreeSet<String>,
 }
 
@@ -51,11 +51,6 @@ pub async fn restore_backup<F: Future<Output = Result<Vec<String>, ApiError>>>(
     let selection =
         location.run_until_outage(select_volumes(&location, request.backup, &names)).await?;
     let is_other_cluster = selection.backup.scope.cluster != context.read_cluster_id().await?;
-    let mut skipped_settings = Vec::new();
-    if is_other_cluster {
-        let reading = read_settings(context, &location, &selection, names.is_empty());
-        skipped_settings = apply_settings(location.run_until_outage(reading).await?).await?;
-    }
     let mut restorer = Restorer {
         report: RestoreBackupReport {
             backup: selection.backup.describe_backup(),
@@ -63,7 +58,7 @@ pub async fn restore_backup<F: Future<Output = Result<Vec<String>, ApiError>>>(
             existing_volume_count: 0,
             transferred_bytes: 0,
             needs_export_reset: false,
-            skipped_settings,
+            skipped_settings: Vec::new(),
             problems: selection.list_omissions(&names),
         },
         dispatcher: Dispatcher::new(distributor, &request.location, Access::Read, report_progress),
@@ -72,6 +67,11 @@ pub async fn restore_backup<F: Future<Output = Result<Vec<String>, ApiError>>>(
         restored_ids: BTreeMap::new(),
     };
     let pending = restorer.find_pending_volumes().await?;
+    if is_other_cluster {
+        let reading = read_settings(context, &location, &selection, &pending, names.is_empty());
+        let settings = location.run_until_outage(reading).await?;
+        restorer.report.skipped_settings = apply_settings(settings).await?;
+    }
     crate::tenants::create_missing_tenants(
         context,
         &selection,
@@ -95,6 +95,7 @@ async fn read_settings(
     context: &Context,
     location: &LocationClient,
     selection: &Selection,
+    pending: &BTreeSet<VolumeId>,
     has_all_names: bool,
 ) -> Result<RestoredSettings, ApiError> {
     let Index { mut settings, is_retention_unknown, .. } = selection.index.clone();
@@ -124,7 +125,7 @@ async fn read_settings(
     // Another retention could expire the snapshots of the volumes that the cluster already has.
     let is_whole_cluster =
         has_all_names && scope.selection.is_none() && !has_user_volume(context).await?;
-    let tenants = selection.entries.values().filter_map(|it| it.tenant.clone()).collect();
+    let tenants = pending.iter().filter_map(|id| selection.entries[id].tenant.clone()).collect();
     Ok(RestoredSettings { settings, is_whole_cluster, is_retention_unknown, tenants })
 }
 

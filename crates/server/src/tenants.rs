@@ -196,7 +196,8 @@ impl TenantOperations {
 }
 
 /// Removes from another cluster's `revoked_names` those that would revoke a tenant of this cluster.
-/// Those of `restored_tenants` remain, since they protect the restored volumes.
+/// Those of `restored_tenants` remain, since they protect the restored volumes. It fails if such a
+/// tenant is older than its revocation, which then also covers that tenant's own credentials.
 pub(crate) async fn remove_revocations_of_existing_tenants(
     Node { runtime, store, .. }: &Node,
     revoked_names: &mut BTreeSet<String>,
@@ -204,12 +205,23 @@ pub(crate) async fn remove_revocations_of_existing_tenants(
 ) -> Result<(), ApiError> {
     for object in store.list_all(TENANTS_PREFIX, None).await.map_err(ObjectError::from)?.iter() {
         let Some(tenant) = object.key.strip_prefix(TENANTS_PREFIX) else { continue };
-        if restored_tenants.contains(tenant) {
-            continue;
-        }
         for time in list_tenant_revocations(revoked_names, tenant) {
-            if tenants::read_tenant_state(runtime, store, tenant).await.is_ok() {
-                revoked_names.remove(&format_tenant_revocation(tenant, time));
+            let created_at = match tenants::read_tenant_state(runtime, store, tenant).await {
+                Ok(state) => Some(state.record.created_at_unix_seconds),
+                Err(CatalogError::NotFound(_)) => continue,
+                Err(CatalogError::Damaged(_)) => None,
+                Err(error) => return Err(error.into()),
+            };
+            let name = format_tenant_revocation(tenant, time);
+            if !restored_tenants.contains(tenant) {
+                revoked_names.remove(&name);
+            } else if created_at < Some(time / 1000) {
+                let message = format!(
+                    "the backup's cluster has revoked the earlier credentials of tenant {tenant}, \
+                     which would include those of this cluster's tenant {tenant}; issue new \
+                     credentials for it, run `snapdisk settings set --revoke {name}`, and restore again"
+                );
+                return Err(ApiError::new(ErrorCode::FailedPrecondition, message));
             }
         }
     }

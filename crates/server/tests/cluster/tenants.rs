@@ -452,6 +452,63 @@ fn restore_adds_the_revocation_of_an_existing_tenant_whose_volumes_it_has() {
     });
 }
 
+/// Backs up `a` of the tenant, `b` without one and a revocation that ends after `delay_seconds`.
+/// Then replaces the cluster by one that has the tenant. Returns the revocation.
+async fn back_up_reused_tenant(cluster: &mut Cluster, delay_seconds: u64) -> String {
+    let time = cluster.runtime.get_unix_time() + Duration::from_secs(delay_seconds);
+    let name = format_tenant_revocation("acme", time.as_millis() as u64);
+    revoke_credential(cluster, &name).await;
+    cluster.create_tenant(0, 0).await;
+    cluster.expect_change("a", Change::Create(MIB)).await;
+    cluster.create_volume("b").await;
+    cluster.back_up_all().await;
+    cluster.replace_cluster().await;
+    cluster.create_tenant(0, 0).await;
+    name
+}
+
+async fn revoke_credential(cluster: &Cluster, name: &str) {
+    let request =
+        UpdateSettingsRequest { revoke_credentials: vec![name.to_owned()], ..Default::default() };
+    let update = async |it: Server| it.update_settings(RequestId(1), request).await;
+    cluster.nodes[0].call(update).await.unwrap();
+}
+
+async fn list_revoked_names(cluster: &Cluster) -> Vec<String> {
+    cluster.nodes[0].call(async |it| it.get_settings().await).await.unwrap().revoked_credentials
+}
+
+#[test]
+fn restore_without_a_volume_of_an_existing_tenant_does_not_revoke_it() {
+    for is_name_taken in [false, true] {
+        run_cluster(1, async |cluster| {
+            back_up_reused_tenant(cluster, 0).await;
+            let mut request = RestoreBackupRequest::default();
+            match is_name_taken {
+                true => drop(cluster.create_volume("a").await),
+                false => request.volumes = vec!["b".into()],
+            }
+            assert_eq!(cluster.request_restore(request).await.unwrap().restored_volume_count, 1);
+            assert_eq!(list_revoked_names(cluster).await, [""; 0]);
+        });
+    }
+}
+
+#[test]
+fn restore_into_a_tenant_that_precedes_its_revocation_is_refused() {
+    run_cluster(1, async |cluster| {
+        let name = back_up_reused_tenant(cluster, 3600).await;
+        let error = cluster.request_restore(Default::default()).await.unwrap_err();
+        assert!(error.code == ErrorCode::FailedPrecondition && error.message.contains(&name));
+        assert_eq!(list_revoked_names(cluster).await, [""; 0]);
+        assert_eq!(cluster.show_tenant().await.volume_count, 0);
+
+        revoke_credential(cluster, &name).await;
+        let report = cluster.request_restore(Default::default()).await.unwrap();
+        assert_eq!(report.restored_volume_count, 2);
+    });
+}
+
 #[test]
 fn label_that_is_set_again_has_one_entry() {
     run_cluster(1, async |cluster| {
