@@ -9,5 +9,6 @@ starts it again. A client that had connected in between had seen a content token
 
 **Test.** `attach_with_the_identifier_of_an_ended_attachment_changes_the_content_token`.
 
-**Open.** By reading, the token also repeats if another gateway attaches and detaches cleanly between the two starts, all within the one call. Replacing the gateway token at the first attach after
-any unclean end would cover that. It was not built, since a manifest of format version 3 does not record whether its last end was clean.
+**With another attachment in between.** By reading, the token also repeated if another gateway attached and detached cleanly between the two starts. Replacing the gateway token at the first attach after
+any unclean end would cover that, but a manifest of format version 3 does not record whether its last end was clean. From format version 5 on, each attach stores a random `content_salt`, which takes the identifier's
+part in the token. That costs about 35 bytes in a manifest. The test is `attach_with_the_identifier_of_an_earlier_attachment_repeats_no_content_token`.

@@ -71,8 +71,9 @@ impl Manifest {
     /// Returns the content token of the export `NAME`. It changes with a restore, with the start of
     /// an attachment and with an unclean end of one. Each of these also changes `token`.
     pub fn get_content_token(&self) -> ExportToken {
-        let attachment_id = self.latest_attachment.as_ref().map_or(0, |latest| latest.id.0);
-        compute_volume_token(self.id, self.gateway_token, attachment_id)
+        let latest = self.latest_attachment.as_ref();
+        let salt = latest.map_or(0, |latest| latest.content_salt.unwrap_or(latest.id.0));
+        compute_volume_token(self.id, self.gateway_token, salt)
     }
 }
 

@@ -46,6 +46,10 @@ pub enum Feature {
     EarlierHandovers,
     /// [`crate::manifest::Manifest::expired_attachment`].
     ReversibleExpiry,
+    /// [`crate::manifest::Manifest::gateway_idle_milliseconds`].
+    GatewayIdleTime,
+    /// [`crate::manifest::LatestAttachment::content_salt`].
+    ContentSalt,
 }
 
 /// A request needs a [`Feature`] whose format version the cluster has not activated.
@@ -96,6 +100,7 @@ impl Feature {
             Self::Tenants => 4,
             Self::LabeledUpdates => 5,
             Self::Handover => 4,
+            Self::GatewayIdleTime | Self::ContentSalt => 5,
             Self::EarlierHandovers | Self::ReversibleExpiry => 5,
         }
     }

@@ -15,6 +15,11 @@ pub fn add_first_attachment(
 ) {
     let position = GatewayPosition { attachment: id, write_number: 0, write_hash: None };
     manifest.replace_attachment(Some(Attachment::new(position, holder)), true, new_token);
-    manifest.latest_attachment =
-        Some(LatestAttachment { id, endpoint: Some(endpoint), name_salt: 0, end_sequence: None });
+    manifest.latest_attachment = Some(LatestAttachment {
+        id,
+        endpoint: Some(endpoint),
+        name_salt: 0,
+        end_sequence: None,
+        content_salt: None,
+    });
 }

@@ -70,6 +70,10 @@ pub struct LatestAttachment {
     pub name_salt: u64,
     /// The volume's last write when the attachment ended.
     pub end_sequence: Option<WriteSequence>,
+    /// Replaces `id` in the content token, since a repeated attach can start an ended attachment
+    /// again. Needs [`crate::Feature::ContentSalt`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub content_salt: Option<u64>,
 }
 
 impl Manifest {

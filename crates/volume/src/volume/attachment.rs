@@ -258,13 +258,19 @@ impl Volume {
             let earlier_gateway_token = manifest.gateway_token;
             let ended = manifest.replace_attachment(attachment, is_clean, token);
             // An attach keeps its identifier after a lost reply, so it can start an ended attachment
-            // again. The identifier then does not change the content token.
+            // again. Without a content salt, the identifier then does not change the content token.
             if (manifest.latest_attachment.as_ref())
                 .is_some_and(|latest| manifest.find_attachment(latest.id).is_some())
             {
                 manifest.revoke_all_tokens(token);
             }
             update_latest_attachment(manifest, ended.as_ref(), endpoint.flatten());
+            if manifest.attachment.is_some()
+                && self.0.context.store.is_feature_active(Feature::ContentSalt)
+                && let Some(latest) = &mut manifest.latest_attachment
+            {
+                latest.content_salt = Some(AttachmentId(token.0).compute_digest().0);
+            }
             if is_clean {
                 manifest.clean_ends.last_detach = ended.map(|ended| ended.position);
             } else if let (DetachKind::Expired(_), Some(ended)) = (detach_kind, ended)
@@ -309,6 +315,7 @@ pub(super) fn update_latest_attachment(
                 endpoint: None,
                 name_salt: 0,
                 end_sequence: None,
+                content_salt: None,
             });
             latest.end_sequence = Some(manifest.covered_sequence);
         }
@@ -331,7 +338,7 @@ pub(super) fn update_latest_attachment(
         }
     });
     manifest.latest_attachment =
-        Some(LatestAttachment { id, endpoint, name_salt, end_sequence: None });
+        Some(LatestAttachment { id, endpoint, name_salt, end_sequence: None, content_salt: None });
 }
 
 fn check_not_refused(state: &State, request_id: RequestId) -> Result<(), VolumeError> {

@@ -50,9 +50,7 @@ fn attach_with_the_identifier_of_an_ended_attachment_changes_the_content_token()
     });
 }
 
-/// A known issue: the manifest has only the latest attachment's identifier.
 #[test]
-#[should_panic(expected = "the content token has returned")]
 fn attach_with_the_identifier_of_an_earlier_attachment_repeats_no_content_token() {
     run_test(async |fixture| {
         let server = fixture.start_server("a").await;
