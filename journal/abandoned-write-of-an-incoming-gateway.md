@@ -44,11 +44,7 @@ so the tests in virtual time omit the resume. A call without a trigger is still 
 `models/handover.pml` is unchanged: it has no refusal, and lets every copy apply at any later time, so its assertions do not depend on this record.
 
 **Cost.** In virtual time, with a store of 50 ms, the first write takes 252 ms instead of 152 ms, or 202 ms with unflushed writes. Reads behind that write on its connection wait too.
-A first write that is followed at once by `DISC` and a half-close, as in libnbd's `shutdown`, gets no reply and is dropped. Behind a proxy that looks like a client that has exited,
-and applying it could replace a later write of the source. That is a regression, and a [known issue](../docs/known-issues.md). A fix that has not been tried: let such a write request the handover
-only if the source has had no write at all since its arrival, which needs the exact times of both.
 
-**What remains.** The source still loses its disk to a call that the owner has accepted. A kernel device's write is applied if the owner has changed since the source's last write, or if the write
-arrived under 2 s before a kill or while no gateway ran. Its writer has had no reply, and the driver does not say when it queued the request.
+**What remained** has its own entries: [a kernel device's write](waiting-write-of-a-kernel-device.md), and [a write before `DISC`](first-write-before-disc.md). They replace the rule of the idle second.
 
 **Tests.** `gateway::handover_triggers`, `resumed_device_does_not_take_the_volume_from_a_continued_source`, and the mutation `write-retained-before-handover`.

@@ -7,7 +7,8 @@
  * - the source has no write acknowledged after the handover;
  * - each read of the incoming gateway has every write that was acknowledged before it;
  * - the source keeps its attachment unless the incoming gateway has received a write;
- * - a write that its client has abandoned never follows a later write of the source; and
+ * - a write that its client has abandoned never follows a later write of the source;
+ * - nor does a write that is never withdrawn: that of a kernel device, or one before a DISC; and
  * - without a write, the gateway takes over only if it has had a client, and no other gateway waits.
  *
  * scripts/check-models requires that the model has no error, and that each variant has one.
@@ -24,7 +25,10 @@
  * Variant RETAIN_EARLY_WRITE:   it keeps a write whose client closes before the handover
  * Variant NO_SECOND_CHECK:      it checks the write's connection only before its call
  * Variant NO_CLIENT_CHECK:      it follows the source's detach without a client
- * Variant IGNORE_OTHER_GATEWAY: it follows the source's detach although another gateway waits too */
+ * Variant IGNORE_OTHER_GATEWAY: it follows the source's detach although another gateway waits too
+ * Variant NO_IDLE_REPORT:       a replaying source does not report the time of its last write
+ * Variant NO_STORED_IDLE_TIME:  the manifest does not have that time
+ * Variant LATE_ARRIVAL:         a device's write counts as arrived when the gateway reads it */
 #define OWNER_COUNT 3
 #define MAX_WRITES 2
 
@@ -48,6 +52,10 @@ bit is_write_obsolete;
 /* A call that has been sent can apply at any later time. */
 bit is_write_call_sent, is_detach_call_sent;
 bit has_other_gateway;
+/* A kernel device's write. The model omits clocks: each `knows` is a time of the source's last write
+ * that is later than the arrival in the call. */
+bit has_device_write, is_device_write_read, is_device_write_obsolete;
+bit source_knows, manifest_knows, owner_knows[OWNER_COUNT];
 
 #define is_serving(server) (known_attachment[server] == SOURCE && (!is_paused[server] || NO_PAUSE))
 
@@ -59,16 +67,21 @@ end: do
     applied[source_link]++;
     if :: applied[source_link] > acknowledged -> acknowledged = applied[source_link] :: else fi;
     is_write_obsolete = is_closed;
+    is_device_write_obsolete = has_device_write;
+    source_knows = (LATE_ARRIVAL -> is_device_write_read : has_device_write);
+    owner_knows[source_link] = source_knows;
     assert(attachment != INCOMING)
   }
   :: atomic { source_link != owner && attachment == SOURCE -> source_link = owner }
   :: atomic {
     is_replay_pending[source_link] && applied[source_link] >= acknowledged ->
-    is_replay_pending[source_link] = 0
+    is_replay_pending[source_link] = 0;
+    owner_knows[source_link] = source_knows && !NO_IDLE_REPORT
   }
   :: atomic {
     source_link == owner && is_serving(owner) && !is_paused[owner] && !is_replay_pending[owner] ->
-    durable = applied[owner]; attachment = DETACHED; known_attachment[owner] = DETACHED
+    durable = applied[owner]; attachment = DETACHED; known_attachment[owner] = DETACHED;
+    manifest_knows = owner_knows[owner] && !NO_STORED_IDLE_TIME
   }
   od
 }
@@ -78,7 +91,7 @@ end: do
   :: atomic { durable < applied[owner] -> durable++ }
   :: atomic {
     owner < OWNER_COUNT - 1 -> owner++;
-    applied[owner] = durable; known_attachment[owner] = attachment;
+    applied[owner] = durable; known_attachment[owner] = attachment; owner_knows[owner] = manifest_knows;
     is_replay_pending[owner] = attachment == SOURCE
   }
   :: atomic {
@@ -109,14 +122,16 @@ active proctype incoming_writer() {
 end: do
   :: atomic { attachment == SOURCE -> has_other_gateway = 1 }
   :: atomic { !is_closed -> has_had_client = 1 }
-  :: atomic { has_had_client && !is_closed -> has_incoming_write = 1 }
-  :: atomic { has_had_client -> is_closed = 1 }
+  :: atomic { has_had_client && !is_closed && !has_device_write -> has_incoming_write = 1 }
+  :: atomic { has_had_client && !has_device_write -> is_closed = 1 }
+  :: atomic { !has_had_client -> has_had_client = 1; has_device_write = 1 }
+  :: atomic { has_device_write -> is_device_write_read = 1 }
   :: atomic {
     has_incoming_write && (!is_closed || RETAIN_EARLY_WRITE) || TAKE_OVER_AT_START ->
     is_write_call_sent = 1
   }
   :: atomic {
-    attachment != SOURCE && (has_had_client && !is_closed || NO_CLIENT_CHECK) ->
+    attachment != SOURCE && !has_device_write && (has_had_client && !is_closed || NO_CLIENT_CHECK) ->
     is_detach_call_sent = 1
   }
   /* The write gets its number. */
@@ -134,7 +149,8 @@ active [OWNER_COUNT] proctype handover() {
 end_call:
   atomic {
     server <= owner &&
-    (is_write_call_sent || is_detach_call_sent && known_attachment[server] != SOURCE &&
+    (is_write_call_sent || is_device_write_read && !owner_knows[server] ||
+     is_detach_call_sent && known_attachment[server] != SOURCE &&
        (!has_other_gateway || IGNORE_OTHER_GATEWAY)) &&
     (known_attachment[server] == SOURCE && (!is_replay_pending[server] || NO_REPLAY_WAIT) &&
        (applied[server] <= durable || NO_FLUSH) ||
@@ -146,7 +162,8 @@ end_commit:
   atomic {
     server == owner || UNCONDITIONAL_COMMIT ->
     assert(durable >= acknowledged && !has_other_write);
-    assert(has_incoming_write || attachment != SOURCE && has_had_client && !has_other_gateway);
+    assert(!is_device_write_obsolete);
+    assert(has_incoming_write || has_device_write || attachment != SOURCE && has_had_client && !has_other_gateway);
     attachment = INCOMING; known_attachment[server] = INCOMING; is_paused[server] = 0
   }
 }

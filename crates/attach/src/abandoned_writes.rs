@@ -320,6 +320,19 @@ impl WriteGuard {
         result.inspect_err(|error| tracing::warn!(%error, "cannot buffer a client's backlog"))
     }
 
+    /// Reports whether every request that has arrived has been submitted.
+    pub fn is_idle(&self) -> bool {
+        let has_request =
+            self.filter.state.lock().order.get_socket(self.id).get_earliest_arrival().is_some();
+        !has_request && self.count_backlog_bytes() == 0
+    }
+
+    /// Returns a lower bound for the arrival of the current request.
+    pub fn get_earliest_arrival(&self) -> Instant {
+        let arrival = self.filter.state.lock().order.get_socket(self.id).get_earliest_arrival();
+        arrival.unwrap_or_default()
+    }
+
     fn count_backlog_bytes(&self) -> u64 {
         let offset = self.filter.state.lock().order.get_socket(self.id).get_next_request_offset();
         self.connection.input.count_arrived_bytes().saturating_sub(offset)

@@ -153,9 +153,8 @@ impl NbdGateway {
         self.gateway.get_resume_state()
     }
 
-    /// See [`Gateway::restore_device_write`].
-    pub(crate) fn restore_device_write(&self) {
-        self.gateway.restore_device_write();
+    pub(crate) fn get_device(&self) -> &QueuedDevice<ClientReply> {
+        &self.device
     }
 
     pub(crate) fn get_runtime(&self) -> &Runtime {

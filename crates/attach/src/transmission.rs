@@ -48,8 +48,7 @@ pub(crate) async fn serve_requests(
     let ServerTransmission { requests, replies, writer, features, is_peer_closed, .. } =
         transmission;
     let is_peer_closed = &is_peer_closed;
-    let gate = device.get_handover_gate();
-    let first_write_guard = &FirstWriteGuard::new(runtime, gate, client_kind, is_peer_closed);
+    let first_write_guard = &FirstWriteGuard::new(runtime, device, client_kind, is_peer_closed);
     // Otherwise an old write of another connection would cancel the writes that precede a DISC.
     guard.clear_recent_ranges_if_open(is_peer_closed);
     guard.start_transmission();
@@ -76,6 +75,7 @@ pub(crate) async fn serve_requests(
         biased;
         result = futures::future::try_join(client.read_requests(), writer.run()) => result,
         never = follow_other_writes => never,
+        never = first_write_guard.record_idle_times(guard) => match never {},
     };
     result
         .inspect_err(|error| tracing::info!(%error, "a client's connection failed"))
@@ -154,7 +154,9 @@ impl Client<'_> {
             Operation::Flush => self.device.submit_flush(reply),
             Operation::Write { offset, kind, is_fua } => {
                 let range = offset..offset + u64::from(request.length);
-                self.first_write_guard.wait_for_handover(self.guard).await?;
+                if !self.first_write_guard.wait_for_handover(self.guard).await? {
+                    Box::pin(self.wait_after_early_close()).await?;
+                }
                 self.guard.wait_for_older_backlogs().await;
                 let write_buffer = self.device.get_write_buffer();
                 let permit = write_buffer.acquire_permit(request.get_payload_length());
@@ -178,6 +180,11 @@ impl Client<'_> {
             }
         }
         Ok(())
+    }
+
+    async fn wait_after_early_close(&mut self) -> Result<(), TransportError> {
+        let has_disconnect = self.find_disconnect().await?;
+        self.first_write_guard.wait_after_close(self.guard, has_disconnect).await
     }
 
     async fn read_payload(&mut self) -> Result<Bytes, TransportError> {

@@ -104,6 +104,9 @@ pub struct Manifest {
     /// Needs [`crate::Feature::ReversibleExpiry`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expired_attachment: Option<Box<ExpiredAttachment>>,
+    /// The time from a gateway's last write to this commit. Needs [`crate::Feature::GatewayIdleTime`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gateway_idle_milliseconds: Option<u64>,
     /// The plain connections that may have been open when the last owner stopped serving.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub connections: Vec<ClientConnection>,
@@ -212,6 +215,7 @@ impl Manifest {
             latest_attachment: None,
             clean_ends: CleanEnds::default(),
             expired_attachment: None,
+            gateway_idle_milliseconds: None,
             connections: Vec::new(),
             is_epoch_complete: false,
             confirming_log: None,

@@ -13,7 +13,7 @@ use snapdisk_block::{
 };
 use snapdisk_format::manifest::GatewayPosition;
 use snapdisk_protocol::gateway::{Command, FrameWriter, Opened, Progress, QueryId};
-use snapdisk_runtime::{Runtime, Watch};
+use snapdisk_runtime::{Instant, Runtime, Watch};
 
 use crate::config::GatewayConfig;
 use crate::error::GatewayError;
@@ -116,7 +116,12 @@ impl<C: Completion> QueuedDevice<C> {
                 record,
             ));
         }
-        self.queue.lock().set_ring(ring, recovered.durable, writes);
+        let mut queue = self.queue.lock();
+        queue.set_ring(ring, recovered.durable, writes);
+        if queue.get_write_time().is_none() && queue.get_last_write_number() > 0 {
+            queue.record_write_time(self.runtime.now());
+        }
+        drop(queue);
         if recovered.is_detaching {
             self.runtime.mark_coverage("gateway_resumed_detach");
             self.start_failing_requests(RequestQueue::close);
@@ -146,6 +151,20 @@ impl<C: Completion> QueuedDevice<C> {
     /// A write may be submitted only once the gate is open.
     pub fn get_handover_gate(&self) -> &HandoverGate {
         &self.handover_gate
+    }
+
+    /// Records that an incoming gateway's kernel device had no write at `time`.
+    pub fn record_idle_kernel_device(&self, time: Instant) {
+        let mut queue = self.queue.lock();
+        if queue.is_incoming {
+            queue.record_write_time(time);
+        }
+    }
+
+    /// Requests the handover for a kernel device's write, which may have waited for a paused or dead gateway.
+    pub fn register_kernel_write(&self) {
+        let idle_at = self.queue.lock().get_write_time();
+        self.handover_gate.register_device_write(idle_at.unwrap_or_else(|| self.runtime.now()));
     }
 
     pub fn get_statistics(&self) -> GatewayStatistics {
@@ -251,6 +270,11 @@ impl<C: Completion> QueuedDevice<C> {
     pub(crate) fn set_incoming(&self, is_incoming: bool) {
         self.queue.update(|queue| queue.is_incoming = is_incoming);
         self.handover_gate.set_closed(is_incoming);
+    }
+
+    pub(crate) fn get_write_idle_time(&self) -> Option<Duration> {
+        let write_time = self.queue.lock().get_write_time();
+        write_time.map(|time| self.runtime.now() - time)
     }
 
     /// Waits for the next command, and returns it with its payload. Cancel-safe.
@@ -391,6 +415,7 @@ impl<C: Completion + Send> BlockDevice<C> for QueuedDevice<C> {
             if !precondition(queue.get_last_write_number()) {
                 return WriteSubmission::PreconditionFailed(write, completion);
             }
+            queue.record_write_time(self.runtime.now());
             queue.push_write(write, completion);
             WriteSubmission::Accepted { last_write_number: queue.get_last_write_number() }
         })

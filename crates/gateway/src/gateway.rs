@@ -12,7 +12,7 @@ use snapdisk_format::manifest::{HandoverSource, Incarnation, SectorSizeRecord};
 use snapdisk_protocol::gateway::{
     AttachForkRequest, AttachRequest, Attached, Call, Export, Forked, Refusal, Resolved,
 };
-use snapdisk_runtime::{Instant, Network, Runtime, Task};
+use snapdisk_runtime::{Network, Runtime, Task};
 
 use crate::cluster::Cluster;
 use crate::config::GatewayConfig;
@@ -108,7 +108,6 @@ impl<C: Completion + Send + 'static> Gateway<C> {
                     is_single_writer: attached.is_single_writer,
                     sector_size: SectorSizeRecord::Unknown,
                 }),
-                device_write_arrival: None,
             };
             Ok::<_, GatewayError>((state, attached.owner))
         };
@@ -175,22 +174,13 @@ impl<C: Completion + Send + 'static> Gateway<C> {
         let (servers, cluster_log) = (cluster.list_servers(None), cluster.get_cluster_log());
         let confirmed_hold = self.context.hold.as_ref().and_then(HoldState::get_confirmed_id);
         let handover_source = self.context.get_handover_source();
-        let arrival = self.context.device.get_handover_gate().get_device_write_arrival();
         ResumeState {
-            device_write_arrival: arrival.map(|it| it.0),
             servers,
             cluster_log,
             last_owner: Some(self.context.last_owner.lock().clone()),
             confirmed_hold,
             handover_source,
             ..self.initial_state.clone()
-        }
-    }
-
-    /// Call it before the kernel device of the previous process is resumed, which resends its writes.
-    pub fn restore_device_write(&self) {
-        if let Some(arrival) = self.initial_state.device_write_arrival {
-            self.context.device.get_handover_gate().register_device_write(Instant(arrival));
         }
     }
 

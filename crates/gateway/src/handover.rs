@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use snapdisk_block::Completion;
 use snapdisk_format::manifest::{CleanEnds, Incarnation};
 use snapdisk_protocol::gateway::{
-    Call, Export, HandoverRequest, HandoverTrigger, Refusal, Resolved,
+    Call, Export, HandoverRequest, HandoverTrigger, Refusal, Resolved, TakenOver,
 };
 use snapdisk_runtime::Instant;
 
@@ -30,6 +30,7 @@ pub(crate) async fn wait_for_handover<C: Completion>(
 ) -> Result<bool, GatewayError> {
     let (device, gate) = (&context.device, context.device.get_handover_gate());
     let (mut is_write_required, mut has_withdrawn_call) = (false, false);
+    let mut source_ended_at = None;
     loop {
         let is_deferred = context.is_handover_deferred.load(Ordering::Relaxed);
         let trigger = tokio::select! {
@@ -51,6 +52,15 @@ pub(crate) async fn wait_for_handover<C: Completion>(
                 error => return Err(error),
             },
         };
+        let follows_source_end = match trigger {
+            HandoverTrigger::Write { arrived_at } => {
+                source_ended_at.is_some_and(|time| time <= Instant(arrived_at))
+            }
+            HandoverTrigger::Detach | HandoverTrigger::Lookup => {
+                source_ended_at.get_or_insert(context.runtime.now());
+                false
+            }
+        };
         let result = tokio::select! {
             biased;
             () = wait_for_withdrawal(context, trigger) => {
@@ -58,7 +68,7 @@ pub(crate) async fn wait_for_handover<C: Completion>(
                 has_withdrawn_call = true;
                 continue;
             }
-            result = take_over_attachment(context, owner, trigger) => result,
+            result = take_over_attachment(context, owner, trigger, follows_source_end) => result,
         };
         match result {
             Ok(()) => return Ok(true),
@@ -101,7 +111,7 @@ async fn find_completed_handover(
         let clean_ends = read_clean_ends(context).await?;
         let detach = clean_ends.last_detach.filter(|end| end.attachment == source);
         detach.or(clean_ends.find_handover(source))?;
-        take_over_attachment(context, owner, HandoverTrigger::Lookup).await.ok()
+        take_over_attachment(context, owner, HandoverTrigger::Lookup, false).await.ok()
     };
     context.runtime.timeout(DRAINED_LOOKUP_TIMEOUT, lookup).await == Ok(Some(()))
 }
@@ -119,6 +129,7 @@ async fn take_over_attachment(
     context: &Context<impl Completion>,
     owner: &mut Incarnation,
     trigger: HandoverTrigger,
+    follows_source_end: bool,
 ) -> Result<(), Refusal> {
     let Context { cluster, config, .. } = context;
     let (Export::Volume { volume, attachment }, Some(source)) =
@@ -134,9 +145,16 @@ async fn take_over_attachment(
         endpoint: config.endpoint,
         trigger: Some(trigger),
         sent_at: Duration::ZERO,
+        follows_source_end,
     });
     let servers = cluster.list_servers_from(Some(&owner.address));
-    *owner = cluster.call_any_server(&servers, &call).await?;
+    let taken_over: TakenOver = cluster.call_any_server(&servers, &call).await?;
+    *owner = taken_over.owner;
+    // The answer's delay and the margin for the drift of two clocks make this time too late, not too early.
+    let get_start =
+        |time: Duration| Instant(context.runtime.now().0.saturating_sub(time - time / 8));
+    let last_source_write = taken_over.source_idle_time.map(get_start);
+    context.device.get_handover_gate().set_last_source_write(last_source_write);
     context.set_handover_source(None);
     context.runtime.mark_coverage("gateway_took_over");
     tracing::info!("took the attachment over");

@@ -14,8 +14,10 @@ struct State {
     client_count: usize,
     /// The arrival times of the waiting writes of open connections.
     socket_writes: Vec<Instant>,
-    /// The arrival time of a kernel device's first write. The driver resends it until it completes.
+    /// The earliest arrival of a kernel device's first write. The driver resends it until it completes.
     device_write: Option<Instant>,
+    /// An upper bound for the source's last write, if the handover's answer had one.
+    last_source_write: Option<Instant>,
 }
 
 impl State {
@@ -54,6 +56,11 @@ impl HandoverGate {
         self.0.wait_until(|state| !state.is_closed).await
     }
 
+    /// Reports whether the handover has shown that the source had no write since `time`.
+    pub fn is_source_idle_since(&self, time: Instant) -> bool {
+        self.0.lock().last_source_write.is_some_and(|written_at| written_at < time)
+    }
+
     pub fn register_client(&self) -> GateRegistration<'_> {
         self.0.update(|state| state.client_count += 1);
         GateRegistration { gate: self, write_arrival: None }
@@ -66,7 +73,7 @@ impl HandoverGate {
     }
 
     /// Requests the handover permanently.
-    pub fn register_device_write(&self, arrival: Instant) {
+    pub(crate) fn register_device_write(&self, arrival: Instant) {
         self.0.update(|state| {
             state.device_write.get_or_insert(arrival);
         });
@@ -79,9 +86,8 @@ impl HandoverGate {
         self.0.update(|state| state.is_closed = is_closed);
     }
 
-    pub(crate) fn get_device_write_arrival(&self) -> Option<Instant> {
-        let state = self.0.lock();
-        state.device_write.filter(|_| state.is_closed)
+    pub(crate) fn set_last_source_write(&self, time: Option<Instant>) {
+        self.0.lock().last_source_write = time;
     }
 
     pub(crate) fn has_waiting_write(&self) -> bool {

@@ -117,14 +117,18 @@ async fn send_commands(
         tokio::select! {
             biased;
             size_bytes = &mut size_change => {
-                exported_size_bytes = size_bytes;
+                // The first one precedes the replay.
+                let is_first = std::mem::replace(&mut exported_size_bytes, size_bytes) == 0;
                 size_change.set(context.device.wait_for_exported_size(size_bytes));
-                writer.push_frame(&Command::Heartbeat { exported_size_bytes, is_idle }, Bytes::new());
+                let write_idle_time = context.device.get_write_idle_time().filter(|_| is_first);
+                let command = Command::Heartbeat { exported_size_bytes, is_idle, write_idle_time };
+                writer.push_frame(&command, Bytes::new());
             }
             () = context.device.fill_batch(&mut writer) => {}
             () = &mut heartbeat => {
                 is_idle = context.device.is_idle();
-                writer.push_frame(&Command::Heartbeat { exported_size_bytes, is_idle }, Bytes::new());
+                let command = Command::Heartbeat { exported_size_bytes, is_idle, write_idle_time: None };
+                writer.push_frame(&command, Bytes::new());
                 heartbeat = context.runtime.sleep_aligned(GATEWAY_HEARTBEAT_INTERVAL);
             }
             () = poller.poll_sockets() => {}
@@ -263,7 +267,11 @@ mod tests {
                 });
                 let mut writer = FrameWriter::new(Box::new(socket));
                 writer.push_frame(
-                    &Command::Heartbeat { exported_size_bytes: 0, is_idle: false },
+                    &Command::Heartbeat {
+                        exported_size_bytes: 0,
+                        is_idle: false,
+                        write_idle_time: None,
+                    },
                     Bytes::new(),
                 );
                 let (link_runtime, link_device) = (runtime.clone(), device.clone());

@@ -21,6 +21,7 @@ use bytes::Bytes;
 use snapdisk_block::{BlockError, Completion, Output, Query, QueryKind, Write, WriteKind};
 use snapdisk_format::manifest::{GatewayPosition, WriteHash};
 use snapdisk_protocol::gateway::{Command, Progress, QueryId};
+use snapdisk_runtime::Instant;
 
 use crate::error::GatewayError;
 use crate::write_chain::{WriteChain, WriteDigest};
@@ -121,6 +122,9 @@ pub(crate) struct RequestQueue<C> {
     /// When the detach began. From then on, and after a failure, new requests fail.
     closed_at: Option<Tick>,
     ring: Option<WriteRing>,
+    /// The arrival of the last write. Before a handover, the last time at which the kernel device had
+    /// no write. It outlasts the process, and lets an owner order the writes of the two gateways.
+    write_time: Option<Instant>,
     /// The gateway has yet to take the attachment over, so a link carries only queries.
     pub is_incoming: bool,
     /// Every completed write is durable, so a flush still succeeds after the attachment's end.
@@ -152,6 +156,7 @@ impl<C: Completion> RequestQueue<C> {
             buffer_full_since: None,
             closed_at: None,
             ring: None,
+            write_time: None,
             is_incoming: false,
             is_handed_over: false,
         }
@@ -193,10 +198,22 @@ impl<C: Completion> RequestQueue<C> {
         self.writes.extend(writes.into_iter().map(retain));
         self.applied_number =
             ring.recover_applied_number(durable + self.writes.len() as u64).max(durable);
+        self.write_time = ring.load_write_time();
         (self.ring, self.durable) = (Some(ring), durable);
         self.acknowledged = self.get_last_write_number();
         self.completed = self.acknowledged;
         self.flush_all_writes(None);
+    }
+
+    pub fn get_write_time(&self) -> Option<Instant> {
+        self.write_time
+    }
+
+    pub fn record_write_time(&mut self, time: Instant) {
+        self.write_time = Some(time);
+        if let Some(ring) = &mut self.ring {
+            ring.record_write_time(time);
+        }
     }
 
     pub fn push_write(&mut self, mut write: Write, completion: C) {

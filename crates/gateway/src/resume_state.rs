@@ -1,7 +1,6 @@
 //! What a process needs, beside the retained writes, to continue the attachment of another.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use snapdisk_format::manifest::{HandoverSource, Incarnation};
@@ -38,9 +37,6 @@ pub struct ResumeState {
     /// `Some` if the gateway may still be incoming.
     #[serde(default)]
     pub handover_source: Option<HandoverSource>,
-    /// The monotonic clock at the arrival of a kernel device's write that waits for the handover.
-    #[serde(default)]
-    pub(crate) device_write_arrival: Option<Duration>,
 }
 
 /// Whether a command names the volume and the cluster of a [`ResumeState`].
@@ -80,7 +76,6 @@ impl ResumeState {
             last_owner: None,
             confirmed_hold: None,
             handover_source: None,
-            device_write_arrival: None,
         })
     }
 

@@ -4,17 +4,20 @@
 //! between any two stores, so each change takes effect with the atomic store of one field or byte.
 //!
 //! A resumed process recomputes the hash of each write that has a record. For the other writes, the
-//! header's spare words hold the hashes that were sent, indexed by the write number.
+//! header's spare words hold the hashes that were sent, indexed by the write number. While there is no such write,
+//! the first spare word holds the [write time](WriteRing::record_write_time).
 
 mod paged_memory;
 
 use std::collections::VecDeque;
 use std::io;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use crc_fast::CrcAlgorithm;
 use snapdisk_block::{Write, WriteKind};
 use snapdisk_format::manifest::WriteHash;
+use snapdisk_runtime::Instant;
 
 use self::paged_memory::PagedMemory;
 pub use self::paged_memory::SharedMemory;
@@ -57,6 +60,8 @@ enum Field {
     /// before `DurableNumber`. A gateway of format version 3 leaves a copy of its `LastNumber` here,
     /// which stays until a later write is durable.
     DurableHash = 56,
+    /// It is in the first spare word, so this discriminant is only part of its checksum.
+    WriteTime = 1,
 }
 
 /// The location of a write in the ring.
@@ -90,6 +95,8 @@ pub(crate) struct WriteRing {
     /// The retained writes that have no record, in ascending order.
     unrecorded_numbers: VecDeque<u64>,
     has_reported_exhaustion: bool,
+    /// A write time in milliseconds that waits for the end of `unrecorded_numbers`.
+    unstored_write_time: Option<u64>,
 }
 
 impl WriteRing {
@@ -110,6 +117,7 @@ impl WriteRing {
             end_position: 0,
             unrecorded_numbers: VecDeque::new(),
             has_reported_exhaustion: false,
+            unstored_write_time: None,
         }
     }
 
@@ -232,6 +240,31 @@ impl WriteRing {
         self.store_field(Field::AppliedNumber, applied);
     }
 
+    /// Keeps a reading of the monotonic clock for the next process, which continues that clock.
+    pub fn record_write_time(&mut self, time: Instant) {
+        self.unstored_write_time = Some(time.0.as_millis() as u64);
+        self.store_write_time();
+    }
+
+    fn store_write_time(&mut self) {
+        if self.unrecorded_numbers.is_empty()
+            && let Some(milliseconds) = self.unstored_write_time.take()
+            && let Some(offset) = self.memory.find_spare_word(0)
+        {
+            self.memory
+                .store_header_word(offset, self.encode_field(Field::WriteTime, milliseconds));
+        }
+    }
+
+    /// Returns `None` if the previous process has not stored its latest value.
+    pub fn load_write_time(&self) -> Option<Instant> {
+        let word = self.memory.load_header_word(self.memory.find_spare_word(0)?);
+        let milliseconds = word >> FIELD_CHECKSUM_BITS;
+        let is_valid = self.encode_field(Field::WriteTime, milliseconds) == word;
+        (is_valid && self.unrecorded_numbers.is_empty())
+            .then(|| Instant(Duration::from_millis(milliseconds)))
+    }
+
     /// Returns `None` if no memory is available. Until `number` is durable, recovery then omits this
     /// write and all later ones, so none of them may complete.
     pub fn append_write(&mut self, number: u64, write: &Write) -> Option<Record> {
@@ -267,6 +300,7 @@ impl WriteRing {
 
     fn free_records(&mut self, durable: u64, first_retained: Option<Record>) {
         while self.unrecorded_numbers.pop_front_if(|number| *number <= durable).is_some() {}
+        self.store_write_time();
         self.store_field(
             Field::FirstUnrecordedNumber,
             self.get_first_unrecorded_number().unwrap_or(0),

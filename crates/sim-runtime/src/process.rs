@@ -49,6 +49,10 @@ impl ClockStops {
 }
 
 impl Process {
+    pub(crate) fn get_clock_parameters(&self) -> (Duration, i64) {
+        (self.0.clock_offset, self.0.clock_drift_ppm)
+    }
+
     pub(crate) fn new(
         scheduler: Arc<Scheduler>,
         name: &str,

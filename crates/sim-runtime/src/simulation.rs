@@ -73,6 +73,12 @@ impl Simulation {
         Process::new(self.scheduler.clone(), name, clock_offset, clock_drift_ppm)
     }
 
+    /// Adds a process that continues the monotonic clock of `other`, as on one host.
+    pub fn start_process_beside(&self, name: &str, other: &Process) -> Process {
+        let (clock_offset, clock_drift_ppm) = other.get_clock_parameters();
+        Process::new(self.scheduler.clone(), name, clock_offset, clock_drift_ppm)
+    }
+
     /// Returns a new random stream that the seed determines.
     pub fn create_random(&self) -> Random {
         self.scheduler.random.fork_stream()

@@ -287,6 +287,11 @@ impl SocketState {
     }
 
     /// Reports whether another connection has written since the last [`Self::record_open`].
+    /// Returns a lower bound for the arrival of the oldest known request that has not been submitted.
+    pub fn get_earliest_arrival(&self) -> Option<Instant> {
+        self.arrivals.get_oldest_arrival().map(|arrival| arrival.earliest)
+    }
+
     pub fn has_recent_writes(&self) -> bool {
         !self.recent_ranges.is_empty()
     }

@@ -19,6 +19,7 @@ use tokio::time::timeout_at;
 
 use super::device_path::DevicePath;
 use super::error::{DeviceError, describe_error};
+use super::idle_monitor::start_idle_monitor;
 use super::netlink::{ConnectParameters, NbdNetlink};
 use super::request_load::{RequestLoad, is_resize_blocking};
 use super::scheduler::open_active_scheduler;
@@ -140,7 +141,9 @@ impl Driver {
         let identity =
             DeviceIdentity { path: DevicePath { index }, backend_identifier, sector_size };
         connection.update_probe();
+        let _idle_monitor = connection.start_idle_monitor(gateway, identity.path).await;
         Ok(Device {
+            _idle_monitor,
             driver: self.clone(),
             identity,
             size_bytes: export.size_bytes,
@@ -158,7 +161,6 @@ impl Driver {
         identity: DeviceIdentity,
         inherited_socket: Option<UnixStream>,
     ) -> Result<Device, DeviceError> {
-        gateway.restore_device_write();
         let connection = match inherited_socket {
             Some(socket) => {
                 // The previous program may have had a shorter default. The driver would then fail
@@ -169,11 +171,13 @@ impl Driver {
             None => self.replace_socket(gateway, &identity).await?,
         };
         connection.update_probe();
+        let _idle_monitor = connection.start_idle_monitor(gateway, identity.path).await;
         // The volume may have been resized meanwhile.
         let sector_count =
             fs::read_to_string(format!("/sys/block/nbd{}/size", identity.path.index));
         let size_bytes = sector_count.unwrap_or_default().trim().parse().unwrap_or(0u64) * 512;
         Ok(Device {
+            _idle_monitor,
             driver: self.clone(),
             identity,
             size_bytes,
@@ -341,6 +345,11 @@ impl DeviceConnection {
         *self.probe.0.lock() = Some(Arc::downgrade(&self.is_closed));
     }
 
+    async fn start_idle_monitor(&self, gateway: &NbdGateway, path: DevicePath) -> Task<()> {
+        let probe = self.probe.clone();
+        start_idle_monitor(gateway, path, move || probe.is_open()).await
+    }
+
     /// Returns once the device has been disconnected. The driver also closes its socket without that,
     /// as Linux 6.12 does after a signal has interrupted a send, and then gets a new one. Cancel-safe.
     async fn serve_until_disconnected(
@@ -409,6 +418,7 @@ impl DeviceConnection {
 }
 
 pub struct Device {
+    _idle_monitor: Task<()>,
     driver: Driver,
     identity: DeviceIdentity,
     /// The volume's size that the device reflects.

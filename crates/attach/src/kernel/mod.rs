@@ -6,6 +6,7 @@ mod device;
 mod device_node;
 mod device_path;
 mod error;
+mod idle_monitor;
 mod inventory;
 mod mapped_file;
 mod netlink;

@@ -63,6 +63,12 @@ impl RequestLoad {
     }
 }
 
+/// Reports whether the driver has sent a write or a discard that is unanswered. An unreadable counter
+/// counts as zero.
+pub(super) fn has_pending_write(path: DevicePath) -> bool {
+    read_counters(path, "inflight").get(1).is_some_and(|&count| count > 0)
+}
+
 fn read_counters(path: DevicePath, attribute: &str) -> Vec<u64> {
     let text = fs::read_to_string(format!("/sys/block/{}/{attribute}", path.get_name()));
     text.unwrap_or_default().split_whitespace().map_while(|field| field.parse().ok()).collect()

@@ -87,6 +87,7 @@ impl Manifest {
             restored_from: _,
             clean_ends: _,
             expired_attachment: _,
+            gateway_idle_milliseconds: _,
             tenant,
             labels,
             io_totals: _,

@@ -124,6 +124,7 @@ impl Manifest {
             latest_attachment: _,
             clean_ends: _,
             expired_attachment: _,
+            gateway_idle_milliseconds: _,
             connections: _,
             is_epoch_complete: _,
             confirming_log: _,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use snapdisk_format::manifest::HandoverSource;
+use snapdisk_format::manifest::{HandoverSource, Incarnation};
 use snapdisk_format::{AttachmentId, VolumeId};
 
 use super::EndpointId;
@@ -22,6 +22,18 @@ pub struct HandoverRequest {
     /// The gateway's monotonic clock when it sent this copy of the call.
     #[serde(default)]
     pub sent_at: Duration,
+    /// The gateway knew of the source's end before the write of `trigger` arrived.
+    #[serde(default)]
+    pub follows_source_end: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TakenOver {
+    #[serde(flatten)]
+    pub owner: Incarnation,
+    /// A lower bound for the time since the source's last write. A server of format version 4 omits it.
+    #[serde(default)]
+    pub source_idle_time: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

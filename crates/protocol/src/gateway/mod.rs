@@ -20,7 +20,7 @@ use snapdisk_format::{AttachmentId, ExportToken, LogId, SnapshotId, VolumeId};
 
 pub use fork::{AttachForkRequest, Forked};
 pub use frame::{FrameReader, FrameWriter};
-pub use handover::{HandoverRequest, HandoverTrigger};
+pub use handover::{HandoverRequest, HandoverTrigger, TakenOver};
 pub use snapdisk_format::export::EndpointId;
 
 /// A server that holds its lease sends [`Event::Progress`] at least this often, unless the link is idle.
@@ -52,7 +52,7 @@ pub enum Call {
         #[serde(default)]
         detached_source: Option<HandoverSource>,
     },
-    /// Passes the attachment to an incoming gateway. Returns the owner's [`Incarnation`].
+    /// Passes the attachment to an incoming gateway. Returns [`TakenOver`].
     TakeOver(HandoverRequest),
     /// Like `Open` for a snapshot, but returns [`OpenedSnapshot`]. `is_confirmed` is false for the
     /// first link of an attachment, and the server then first stores `hold`. A server of format
@@ -224,6 +224,10 @@ pub enum Command {
         /// gateway of format version 3 omits it, and such a server ignores the trailing byte.
         #[serde(deserialize_with = "deserialize_trailing_field")]
         is_idle: bool,
+        /// In a link's first command, the time since a client's last write. A gateway of format
+        /// version 4 omits it, and such a server ignores the trailing bytes.
+        #[serde(deserialize_with = "deserialize_trailing_field")]
+        write_idle_time: Option<Duration>,
     },
 }
 

@@ -2,9 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use snapdisk_cluster::{Cluster, Node, OwnerError, VolumeRequest};
-use snapdisk_format::manifest::Incarnation;
 use snapdisk_protocol::gateway::{
-    AttachRequest, Attached, HandoverRequest, HandoverTrigger, Refusal,
+    AttachRequest, Attached, HandoverRequest, HandoverTrigger, Refusal, TakenOver,
 };
 use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_volume::volume::{HandoverCondition, Reply, Volume, VolumeError};
@@ -66,28 +65,39 @@ impl From<HandOverAttachment> for HandoverRequest {
 impl VolumeRequest for HandOverAttachment {
     const NAME: &str = "HandOverAttachment";
     type Handler = Cluster;
-    type Response = Result<Incarnation, Refusal>;
+    type Response = Result<TakenOver, Refusal>;
 
     async fn execute(
         self,
         cluster: &Cluster,
         volume: &Volume,
     ) -> Result<Self::Response, OwnerError> {
-        let HandoverRequest { source, attachment, holder, endpoint, trigger, sent_at, .. } =
-            self.into();
+        let HandoverRequest {
+            source,
+            attachment,
+            holder,
+            endpoint,
+            trigger,
+            sent_at,
+            follows_source_end,
+            ..
+        } = self.into();
         let condition = match trigger {
             None => HandoverCondition::Always,
             Some(HandoverTrigger::Write { arrived_at }) => {
                 let age = sent_at.saturating_sub(arrived_at);
                 let now = cluster.node.runtime.now();
                 let time = Instant(now.0.saturating_sub(age));
-                HandoverCondition::SourceIdleSince { time, arrived_at }
+                HandoverCondition::SourceIdleSince { time, arrived_at, follows_source_end }
             }
             Some(HandoverTrigger::Detach) => HandoverCondition::SoleIncomingGateway,
             Some(HandoverTrigger::Lookup) => HandoverCondition::Never,
         };
         match volume.hand_over_attachment(source, attachment, holder, endpoint, condition).await {
-            Ok(()) => Ok(Ok(cluster.node.get_latest_engine().get_incarnation().clone())),
+            Ok(()) => Ok(Ok(TakenOver {
+                owner: cluster.node.get_latest_engine().get_incarnation().clone(),
+                source_idle_time: Some(volume.get_gateway_idle_time()),
+            })),
             Err(VolumeError::AttachmentEnded) => Ok(Err(Refusal::AttachmentEnded)),
             Err(VolumeError::HandoverDeferred) => Ok(Err(Refusal::HandoverDeferred)),
             Err(VolumeError::SourceContinued) => Ok(Err(Refusal::SourceContinued)),

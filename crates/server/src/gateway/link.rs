@@ -50,8 +50,6 @@ const QUERY_TIMEOUT_WITHOUT_LEASE: Duration = Duration::from_secs(120);
 
 /// The resolution of the last contact that the API shows.
 const CONTACT_RECORD_INTERVAL: Duration = Duration::from_millis(500);
-/// A source that writes after such a period may have been continued after a failed migration.
-const WRITE_IDLE_PERIOD: Duration = Duration::from_secs(1);
 
 /// A replay keeps the socket full, so the receiver must let the heartbeat timer fire.
 const COMMANDS_PER_YIELD: u64 = 256;
@@ -338,7 +336,6 @@ impl Receiver<'_> {
         let mut batch_limiter = BatchLimiter::default();
         let mut command_count = 0;
         let mut contact_due_at = runtime.now();
-        let mut idle_at = runtime.now();
         loop {
             let (command, payload_length) = {
                 let read = pin!(runtime.timeout(RECEIVE_TIMEOUT, self.reader.read_message()));
@@ -367,11 +364,6 @@ impl Receiver<'_> {
             link.is_idle.store(is_idle, Ordering::Relaxed);
             match command {
                 Command::Write { number, offset, kind, hash } => {
-                    if !self.is_replaying
-                        && std::mem::replace(&mut idle_at, now + WRITE_IDLE_PERIOD) <= now
-                    {
-                        link.export.get_session().inspect(|it| it.record_write_resumption());
-                    }
                     self.receive_write(number, hash, offset, kind, payload_length).await?;
                 }
                 Command::Query { id, query } => self.start_query(id, query).await?,
@@ -388,12 +380,13 @@ impl Receiver<'_> {
                     Box::pin(detach).await.map_err(convert_volume_error)?;
                     return Err(Refusal::AttachmentEnded.into());
                 }
-                Command::Heartbeat { exported_size_bytes, .. } => {
+                Command::Heartbeat { exported_size_bytes, write_idle_time, .. } => {
                     if is_idle {
                         link.request_progress();
                     }
                     if let Some(session) = link.export.get_session() {
                         session.record_gateway_size(exported_size_bytes);
+                        write_idle_time.inspect(|&time| session.record_gateway_idle_time(time));
                     }
                 }
             }

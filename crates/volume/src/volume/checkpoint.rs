@@ -333,6 +333,7 @@ impl Volume {
         if next != manifest.value {
             next.last_write_loss = self.get_last_write_loss();
             self.copy_io_totals(&mut next);
+            self.copy_gateway_idle_time(&mut next);
             // A handover without a checkpoint requires that all applied writes are durable.
             let is_handover = next.clean_ends.last_handover != manifest.clean_ends.last_handover;
             let saves_all_writes =

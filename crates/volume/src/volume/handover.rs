@@ -24,12 +24,14 @@ const SOURCE_WRITE_DELAY: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum HandoverCondition {
     Always,
-    /// The source has not resumed its writes since the incoming gateway's write arrived.
+    /// The source has not written since the incoming gateway's write arrived.
     SourceIdleSince {
         /// The arrival by the owner's clock, which is too late for a copy that was delayed in transit.
         time: Instant,
         /// The arrival by the gateway's clock, which is equal in all copies of a call.
         arrived_at: Duration,
+        /// The gateway knew of the source's end before that arrival.
+        follows_source_end: bool,
     },
     /// The source has detached, and no second incoming gateway was connected at that time.
     SoleIncomingGateway,
@@ -47,8 +49,13 @@ impl HandoverCondition {
             Self::SourceIdleSince { arrived_at, .. } if Some(arrived_at) <= refused_arrival => {
                 Err(VolumeError::SourceContinued)
             }
-            Self::SourceIdleSince { time, .. } => match state.get_write_resumption() {
-                Some(resumed_at) if resumed_at > time + SOURCE_WRITE_DELAY => {
+            Self::SourceIdleSince { follows_source_end: true, .. }
+                if state.get_manifest().attachment.is_none() =>
+            {
+                Ok(())
+            }
+            Self::SourceIdleSince { time, .. } => match state.get_last_gateway_write() {
+                Some(written_at) if written_at > time + SOURCE_WRITE_DELAY => {
                     Err(VolumeError::SourceContinued)
                 }
                 _ => Ok(()),
@@ -146,6 +153,22 @@ impl Volume {
             Ok(())
         })
         .await
+    }
+
+    /// Returns a lower bound for the time since the last write of any gateway.
+    pub fn get_gateway_idle_time(&self) -> Duration {
+        let idle_start = self.0.state.read(State::get_gateway_idle_start);
+        self.0.context.runtime.now() - idle_start
+    }
+
+    /// Lets the next owner refuse a write that has waited in an incoming gateway since before this commit.
+    pub(super) fn copy_gateway_idle_time(&self, manifest: &mut Manifest) {
+        let context = &self.0.context;
+        if context.store.is_feature_active(Feature::GatewayIdleTime) {
+            let written_at = self.0.state.read(State::get_last_gateway_write);
+            manifest.gateway_idle_milliseconds =
+                written_at.map(|time| (context.runtime.now() - time).as_millis() as u64);
+        }
     }
 
     fn log_handover(&self, source: AttachmentId, attachment: AttachmentId, holder: &str) {

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use futures::future::try_join;
 use snapdisk_format::manifest::{
     ClientConnection, GatewayPosition, HandoverSource, IoLimits, WriteHash,
 };
 use snapdisk_format::{AttachmentId, ExportToken, WriteSequence};
+use snapdisk_runtime::Instant;
 
 use super::checkpoint::keep_manifest;
 use super::state::State;
@@ -309,10 +311,10 @@ impl Session {
         self.update_as_gateway(|state| state.record_gateway_contact(now));
     }
 
-    /// Records that the gateway has just sent a new write after an idle period.
-    pub fn record_write_resumption(&self) {
-        let now = self.volume.0.context.runtime.now();
-        self.update_as_gateway(|state| state.record_write_resumption(now));
+    /// Records the gateway's report that its clients have sent no write for `idle_time`.
+    pub fn record_gateway_idle_time(&self, idle_time: Duration) {
+        let time = Instant(self.volume.0.context.runtime.now().0.saturating_sub(idle_time));
+        self.update_as_gateway(|state| state.record_reported_gateway_write(time));
     }
 
     /// Does nothing for an incoming gateway, whose messages say nothing about the attachment.

@@ -222,6 +222,9 @@ impl Session {
             let payloads = iterate_payloads(&range, write.bytes.as_ref(), &write.merged_blocks);
             state.append_write(payloads, write.get_payload_length(), permit);
             state.set_gateway_position(write.gateway_position);
+            if write.gateway_position.is_some() {
+                state.record_gateway_write(self.volume.0.context.runtime.now());
+            }
             self.count_as_writer(state);
             state.connections.record_write(self.connection_id);
             Ok(Some(state.get_applied_position().sequence))

@@ -375,7 +375,7 @@ async fn resumed_device_does_not_take_the_volume_from_a_continued_source() {
     guest
         .run_script(&format!(
             r#"dd if=/dev/zero of={new} bs=64K count=1 oflag=direct &>/dev/null &
-            until grep -rqs --include='*.json' '"device_write_arrival": *{{' /run/snapdisk; do sleep 0.1; done
+            until grep -q '[1-9]$' /sys/block/$(basename {new})/inflight; do sleep 0.05; done
             kill -KILL $(<incoming.pid)"#
         ))
         .await;
@@ -391,6 +391,55 @@ async fn resumed_device_does_not_take_the_volume_from_a_continued_source() {
     assert!(output.exit_code == 1 && output.text.contains("source has continued"), "{output:?}");
     guest.run_script(&format!("dd if={old} bs=64K count=1 iflag=direct | cmp data")).await;
     source.terminate().await;
+}
+
+/// The gateway does not see the write's arrival, since it is dead or paused.
+#[tokio::test]
+async fn write_that_waits_in_the_driver_does_not_replace_a_later_write_of_the_source() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let source = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
+    let (address, old) = (&cluster.servers[0].nbd_address, &source.device);
+    for signal in ["STOP", "KILL"] {
+        let incoming = GuestGateway::attach(&guest, signal, address, "work --incoming").await;
+        let new = &incoming.device;
+        guest
+            .run_script(&format!(
+                "kill -{signal} $(<{signal}.pid)
+                dd if=/dev/zero of={new} bs=64K count=1 oflag=direct &>/dev/null &
+                sleep 3
+                head -c 64K /dev/urandom >data
+                dd if=data of={old} bs=64K oflag=direct conv=fsync"
+            ))
+            .await;
+        let resume = match signal {
+            "STOP" => "kill -CONT $(<STOP.pid)".to_owned(),
+            _ => format!("timeout 60 snapdisk attach work --incoming --server {address}"),
+        };
+        let output = guest.try_run_script(&resume).await;
+        guest
+            .run_script(&format!("sleep 2; dd if={old} bs=64K count=1 iflag=direct | cmp data"))
+            .await;
+        let log = incoming.wait_for_exit().await.1 + &output.text;
+        assert!(log.contains("source has continued"), "{log}");
+    }
+    source.terminate().await;
+}
+
+#[tokio::test]
+async fn resumed_device_takes_over_after_writes_of_the_source_during_its_absence() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let source = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
+    let (address, old) = (&cluster.servers[0].nbd_address, &source.device);
+    let killed = GuestGateway::attach(&guest, "incoming", address, "work --incoming").await;
+    let write = |device: &str| format!("dd if=/dev/zero of={device} bs=64K count=1 oflag=direct");
+    guest.run_script(&format!("kill -KILL $(<incoming.pid); sleep 2; {}", write(old))).await;
+    killed.wait_for_exit().await;
+    let incoming = GuestGateway::attach(&guest, "incoming", address, "work --incoming").await;
+    guest.run_script(&write(&incoming.device)).await;
+    assert_eq!(source.wait_for_exit().await.0, 0);
+    incoming.terminate().await;
 }
 
 #[tokio::test]

@@ -49,6 +49,16 @@ impl Host {
         memory: TestMemory,
     ) -> Result<Self, GatewayError> {
         let process = cluster.simulation.start_process(name, 0);
+        Self::start_in_process(cluster, name, process, mode, memory).await
+    }
+
+    async fn start_in_process(
+        cluster: &Cluster,
+        name: &'static str,
+        process: Process,
+        mode: StartMode,
+        memory: TestMemory,
+    ) -> Result<Self, GatewayError> {
         let servers = cluster.nodes.iter().map(|node| node.name.clone()).collect();
         let config = GatewayConfig { is_incoming: true, ..GatewayConfig::new("v0", servers, name) };
         let network = cluster.network.get_host_network(name);
@@ -70,7 +80,8 @@ impl Host {
         self.process.pause();
         let memory = self.memory.copy_content();
         let mode = StartMode::Resume(self.gateway.get_resume_state(), Box::new(memory.clone()));
-        Self::start_gateway(cluster, name, mode, memory).await
+        let process = cluster.simulation.start_process_beside(name, &self.process);
+        Self::start_in_process(cluster, name, process, mode, memory).await
     }
 
     pub async fn write_block(&self, index: u64, value: u64) {

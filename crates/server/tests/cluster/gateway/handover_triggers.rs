@@ -9,15 +9,17 @@ use snapdisk_emulator::FaultConfig;
 use snapdisk_format::keys::{get_log_state_key, get_manifest_key};
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::manifest::SectorSizeRecord::{Detected4096, Requested512, Requested4096};
-use snapdisk_nbd::Client;
+use snapdisk_nbd::{Client, ClientHandshake, ClientTransmission};
 use snapdisk_protocol::gateway::{
     Call, EndpointId, Export, HandoverRequest, HandoverTrigger, Refusal,
 };
 use snapdisk_server::Server;
 use snapdisk_store::Operation;
+use tokio::io::AsyncReadExt;
 
 use super::handover::{Host, get_holder};
 use super::snapshot_leases::send_gateway_call;
+use crate::abandoned_writes::send_writes_and_half_close;
 use crate::harness::{Cluster, create_block, run_cluster, run_seed};
 
 const ABANDONED_VALUE: u64 = 9;
@@ -217,6 +219,7 @@ fn late_copy_of_a_refused_call_does_not_displace_the_source() {
                 endpoint: EndpointId::new("incoming"),
                 trigger: arrival.map(|arrived_at| HandoverTrigger::Write { arrived_at }),
                 sent_at: arrival.unwrap_or_default() + Duration::from_secs(age_seconds),
+                follows_source_end: false,
             });
             send_gateway_call::<Incarnation>(cluster, call).await.err()
         };
@@ -258,6 +261,90 @@ fn waiting_write_does_not_take_the_volume_from_a_continued_source() {
             }
         });
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum OwnerChange {
+    Crash,
+    /// The source is killed too, and resumed.
+    CrashWithResume,
+    /// The source is paused, so only the manifest has the time of its last write.
+    Move,
+    CrashAfterDetach,
+}
+
+#[test]
+fn waiting_write_is_ordered_with_the_source_across_a_change_of_the_owner() {
+    use OwnerChange::*;
+    for change in [Crash, CrashWithResume, Move, CrashAfterDetach] {
+        for is_continued in [false, true] {
+            run_cluster(3, async |cluster| {
+                let mut source = Host::attach_source(cluster).await;
+                let incoming = Host::attach_incoming(cluster, "incoming").await;
+                set_host_blocked(cluster, "incoming", true);
+                source.write_block(0, 2).await;
+                let write = incoming.client.write(0, create_block(3));
+                cluster.sleep(15.0).await;
+                if is_continued {
+                    source.write_block(0, 4).await;
+                }
+                source.client.flush().await.unwrap();
+                match change {
+                    Crash => {}
+                    CrashWithResume | Move => source.process.pause(),
+                    CrashAfterDetach => source.gateway.detach().await.unwrap(),
+                }
+                match change {
+                    Move => cluster.move_volume("v0", 0, 1).await,
+                    _ => cluster.kill_node(0),
+                }
+                if change == CrashWithResume {
+                    source = source.resume_as(cluster, "resumed").await.unwrap();
+                }
+                set_host_blocked(cluster, "incoming", false);
+                let is_applied = write.await.is_ok();
+                // Nothing measures the time for which a detached volume had no owner.
+                if change != CrashAfterDetach || is_continued {
+                    assert_eq!(is_applied, !is_continued, "{change:?}");
+                }
+                if is_continued && change != CrashAfterDetach {
+                    source.process.resume();
+                    source.expect_block(0, 4).await;
+                }
+            });
+        }
+    }
+}
+
+#[test]
+fn waiting_write_does_not_take_the_volume_from_a_source_that_was_never_idle() {
+    run_cluster(3, async |cluster| {
+        let source = Host::attach_source(cluster).await;
+        let incoming = Host::attach_incoming(cluster, "incoming").await;
+        set_host_blocked(cluster, "incoming", true);
+        let write = incoming.client.write(0, create_block(3));
+        for _ in 0..10 {
+            cluster.sleep(0.5).await;
+            source.write_block(0, 2).await;
+        }
+        set_host_blocked(cluster, "incoming", false);
+        assert!(write.await.is_err());
+        source.expect_block(0, 2).await;
+    });
+}
+
+#[test]
+fn write_after_a_deferred_handover_takes_over_during_a_failover() {
+    run_cluster(3, async |cluster| {
+        let source = Host::attach_source(cluster).await;
+        let _unused = Host::attach_incoming(cluster, "unused").await;
+        let incoming = Host::attach_incoming(cluster, "incoming").await;
+        source.write_block(0, 2).await;
+        source.gateway.detach().await.unwrap();
+        cluster.sleep(5.0).await;
+        cluster.nodes[0].process.pause();
+        incoming.write_block(0, 3).await;
+    });
 }
 
 #[test]
@@ -406,25 +493,64 @@ fn source_continues_while_a_handover_waits_for_the_shard_of_the_volume() {
     assert!(run_count.get() > 0);
 }
 
-mod known_issues {
-    use snapdisk_nbd::ClientHandshake;
-    use tokio::io::AsyncReadExt;
+async fn open_transmission(cluster: &Cluster) -> ClientTransmission {
+    let network = cluster.network.get_host_network("incoming");
+    let connection = network.connect("incoming").await.unwrap();
+    ClientHandshake::start(connection).await.unwrap().open_export("v0").await.unwrap()
+}
 
-    use super::*;
-    use crate::abandoned_writes::send_writes_and_half_close;
-
-    #[test]
-    #[should_panic(expected = "the write before DISC has no reply")]
-    fn first_write_before_disc_and_a_half_close_is_answered() {
+#[test]
+fn first_write_before_disc_and_a_half_close_is_answered() {
+    for is_connected_early in [false, true] {
         run_cluster(3, async |cluster| {
-            let _source = Host::attach_source(cluster).await;
+            let source = Host::attach_source(cluster).await;
             let _incoming = Host::attach_incoming(cluster, "incoming").await;
-            let network = cluster.network.get_host_network("incoming");
-            let connection = network.connect("incoming").await.unwrap();
-            let handshake = ClientHandshake::start(connection).await.unwrap();
-            let transmission = handshake.open_export("v0").await.unwrap();
+            let transmission = open_transmission(cluster).await;
+            if is_connected_early {
+                cluster.sleep(10.3).await;
+                source.write_block(0, 2).await;
+                cluster.sleep(0.1).await;
+            }
             let mut reader = send_writes_and_half_close(transmission, 1, true).await;
             assert!(reader.read_u8().await.is_ok(), "the write before DISC has no reply");
         });
     }
+}
+
+#[test]
+fn first_write_before_disc_does_not_replace_a_later_write_of_the_source() {
+    for is_paused in [false, true] {
+        run_cluster(3, async |cluster| {
+            let source = Host::attach_source(cluster).await;
+            let incoming = Host::attach_incoming(cluster, "incoming").await;
+            let transmission = open_transmission(cluster).await;
+            cluster.sleep(2.0).await;
+            match is_paused {
+                true => incoming.process.pause(),
+                false => set_host_blocked(cluster, "incoming", true),
+            }
+            let mut reader = send_writes_and_half_close(transmission, 1, true).await;
+            cluster.sleep(0.1).await;
+            source.write_block(0, ABANDONED_VALUE + 1).await;
+            incoming.process.resume();
+            set_host_blocked(cluster, "incoming", false);
+            assert!(reader.read_u8().await.is_err());
+            incoming.expect_block(0, ABANDONED_VALUE + 1).await;
+        });
+    }
+}
+
+#[test]
+fn write_before_disc_starts_no_handover_after_a_long_partition() {
+    run_cluster(3, async |cluster| {
+        let _source = Host::attach_source(cluster).await;
+        let _incoming = Host::attach_incoming(cluster, "incoming").await;
+        let transmission = open_transmission(cluster).await;
+        set_host_blocked(cluster, "incoming", true);
+        drop(send_writes_and_half_close(transmission, 1, true).await);
+        cluster.sleep(10.0).await;
+        set_host_blocked(cluster, "incoming", false);
+        cluster.sleep(30.0).await;
+        assert_eq!(get_holder(cluster).await.unwrap(), "source");
+    });
 }

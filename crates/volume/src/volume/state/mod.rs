@@ -170,7 +170,7 @@ impl State {
             mark: Default::default(),
             overlay,
             is_replay_pending: attachment.is_some_and(|attachment| attachment.is_replay_pending),
-            users: Users::new(now),
+            users: Users::new(now, &manifest),
             write_cache: WriteCache::new(&manifest),
             connections: Connections::new(&manifest.connections),
             written_bytes: 0,

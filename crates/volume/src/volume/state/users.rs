@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use snapdisk_format::AttachmentId;
+use snapdisk_format::manifest::Manifest;
 use snapdisk_runtime::Instant;
 
 use super::State;
@@ -33,9 +34,12 @@ pub(super) struct Users {
     gateway_size_bytes: u64,
     /// The last message of the current attachment's gateway in this epoch.
     last_gateway_contact: Option<Instant>,
-    /// The last write of the current or latest attachment's gateway that followed an idle period.
-    write_resumption: Option<Instant>,
-    /// The last incoming gateway that was refused because of `write_resumption`, and the latest
+    epoch_start: Instant,
+    /// The last write of a gateway in this epoch. Those of a pending replay are older, and do not count.
+    last_gateway_write: Option<Instant>,
+    /// An upper bound for the last write of a gateway before this epoch or its replay.
+    inherited_gateway_write: Option<Instant>,
+    /// The last incoming gateway that was refused because of a later write, and the latest
     /// `arrived_at` of its refused calls.
     refused_incoming: Option<(AttachmentId, Duration)>,
     /// The time of the last change of the attachment in this epoch, and `incoming_count` at that time.
@@ -62,8 +66,19 @@ pub struct GatewayAbsence {
 }
 
 impl Users {
-    pub fn new(now: Instant) -> Self {
-        Self { last_session_end: now, last_gateway_end: now, ..Self::default() }
+    pub fn new(now: Instant, manifest: &Manifest) -> Self {
+        // After a crash, the manifest lacks the last writes, and the replaying gateway reports their time.
+        let is_current = !manifest.attachment.as_ref().is_some_and(|it| it.is_replay_pending);
+        let idle_time = manifest.gateway_idle_milliseconds.filter(|_| is_current);
+        let inherited_gateway_write =
+            idle_time.map(|it| Instant(now.0.saturating_sub(Duration::from_millis(it))));
+        Self {
+            epoch_start: now,
+            last_session_end: now,
+            last_gateway_end: now,
+            inherited_gateway_write,
+            ..Self::default()
+        }
     }
 
     pub fn start_attachment(&mut self, now: Instant) {
@@ -136,12 +151,26 @@ impl State {
         self.users.incoming_count > 0 && !self.is_replay_pending
     }
 
-    pub fn get_write_resumption(&self) -> Option<Instant> {
-        self.users.write_resumption
+    /// Returns the last write of the current or latest attachment's gateway, or a later time.
+    pub fn get_last_gateway_write(&self) -> Option<Instant> {
+        self.users.last_gateway_write.or(self.users.inherited_gateway_write)
     }
 
-    pub fn record_write_resumption(&mut self, now: Instant) {
-        self.users.write_resumption = Some(now);
+    /// Returns the time since which this owner has itself seen no write of a gateway.
+    pub fn get_gateway_idle_start(&self) -> Instant {
+        let Users { last_gateway_write, inherited_gateway_write, epoch_start, .. } = self.users;
+        last_gateway_write.max(inherited_gateway_write).unwrap_or_default().max(epoch_start)
+    }
+
+    pub fn record_gateway_write(&mut self, now: Instant) {
+        if !self.is_replay_pending {
+            self.users.last_gateway_write = Some(now);
+        }
+    }
+
+    /// A gateway's own report is more exact than the manifest's, which omits the time without an owner.
+    pub fn record_reported_gateway_write(&mut self, time: Instant) {
+        self.users.inherited_gateway_write = Some(time);
     }
 
     /// Returns the latest `arrived_at` of the refused calls of `incoming`, by that gateway's clock.
