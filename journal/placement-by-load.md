@@ -1,6 +1,6 @@
 # Placement by measured lateness and cost
 
-Partly superseded by [The fleet with slow machines](fleet-with-slow-machines.md).
+Partly superseded by [The fleet with slow machines](fleet-with-slow-machines.md) and [Slow servers](slow-servers.md).
 
 **Problem.** Rebalancing compared volume counts, and moved one volume in about 5 s. Tests with real processes showed three failures:
 

@@ -34,6 +34,7 @@ use crate::placement::Placer;
 use crate::placement::balancing::Balancer;
 use crate::placement::drain::Drainer;
 use crate::placement::load_sampling::LoadSampler;
+use crate::placement::log_relocation::LogRelocator;
 use crate::placement::moves::Mover;
 use crate::placement::recovery::Recovery;
 use crate::placement::store_path::PathMonitor;
@@ -71,6 +72,7 @@ pub struct ClusterParts {
     monitor: Arc<MemberMonitor>,
     path_monitor: Arc<PathMonitor>,
     balancer: Arc<Balancer>,
+    relocator: Arc<LogRelocator>,
     drainer: Arc<Drainer>,
     replica_sets: Arc<ReplicaSets>,
     upgrader: Arc<FormatUpgrader>,
@@ -126,6 +128,7 @@ impl ClusterParts {
             Recovery::new(&node, &membership, &peers, &failure_detector, &sampler, &fencer);
         let replica_sets = ReplicaSets::new(&node, &membership, &peers);
         let drainer = Drainer::new(&node, &membership, &sampler, &mover, &replica_sets);
+        let relocator = LogRelocator::new(&node, &mover);
         let settings = SettingsManager::new(&node, record);
         let upgrader = FormatUpgrader::new(&node, &membership, &peers, record, &settings);
         handlers.register_handler(&node);
@@ -146,7 +149,8 @@ impl ClusterParts {
             ),
             monitor: MemberMonitor::new(&node, &membership, &failure_detector, &evictor, &recovery),
             path_monitor: PathMonitor::new(&node, &peers, &sampler),
-            balancer: Balancer::new(&node, &sampler, &mover),
+            balancer: Balancer::new(&node, &sampler, &mover, &relocator),
+            relocator,
             bucket_copy,
             node,
             membership,
@@ -248,6 +252,7 @@ impl Cluster {
             tasks.push(
                 runtime.spawn(self.path_monitor.clone().monitor_log_shard(self.mover.clone())),
             );
+            tasks.push(runtime.spawn(self.relocator.clone().relocate_slow_logs()));
         }
         if self.node.store.has_modification_times() {
             let (node, membership) = (self.node.clone(), self.membership.clone());
@@ -301,7 +306,13 @@ impl Cluster {
             self.replica_sets.install_provider(&engine);
             self.fencer.install_fencer(&engine);
             engine.wait_until_fenced().await;
-            tracing::warn!(log = %engine.get_incarnation().log, "fenced; rejoining as a new incarnation");
+            let reserved_slot = self.relocator.take_reserved_slot();
+            let event = if reserved_slot.is_some() {
+                &crate::events::LOG_RELOCATED
+            } else {
+                tracing::warn!(log = %engine.get_incarnation().log, "fenced; rejoining as a new incarnation");
+                &crate::events::SERVER_REJOINED
+            };
             let mut earlier_logs = engine.list_earlier_logs();
             earlier_logs.insert(0, engine.get_incarnation().log);
             earlier_logs.truncate(MAX_EARLIER_LOG_COUNT);
@@ -318,7 +329,10 @@ impl Cluster {
                 }
             });
             let rejoin = async {
-                let slot = LogSlot::reserve_on_working_shard(runtime, store, name).await?;
+                let slot = match reserved_slot {
+                    Some(slot) => slot,
+                    None => LogSlot::reserve_on_working_shard(runtime, store, name).await?,
+                };
                 start_incarnation(
                     runtime,
                     store,
@@ -332,7 +346,7 @@ impl Cluster {
             };
             match rejoin.await {
                 Ok(next) => {
-                    runtime.record_event(&crate::events::SERVER_REJOINED);
+                    runtime.record_event(event);
                     next.set_earlier_logs(earlier_logs);
                     self.node.replace_engine(next);
                     self.settings.apply_settings();

@@ -4,6 +4,12 @@ snapdisk_runtime::declare_events! {
     pub(crate) CALL_FROM_OTHER_CLUSTER_REFUSED = "call_from_other_cluster_refused";
     pub(crate) FENCE_AWAITED = "fence_awaited";
     pub(crate) LOG_SHARD_DOWN = "log_shard_down";
+    pub(crate) LOG_RELOCATED = "log_relocated";
+    pub(crate) MOVED_FOR_CLASS = "moved_for_class";
+    pub(crate) MOVED_FOR_COMMITS = "moved_for_commits";
+    pub(crate) MOVED_FOR_LOAD = "moved_for_load";
+    pub(crate) MOVED_FOR_STALLS = "moved_for_stalls";
+    pub(crate) MOVED_FOR_SURPLUS = "moved_for_surplus";
     pub(crate) REPLICA_AWAITED = "replica_awaited";
     pub(crate) SERVER_EVICTED = "server_evicted";
     pub(crate) SERVER_EXIT_DETECTED = "server_exit_detected";

@@ -1,12 +1,12 @@
-//! Decides which servers are slow. A server is compared with the median of a sample, so a slow store
-//! or noise on all servers makes none of them slow.
+//! Decides which servers are too late to receive volumes or replicas. A server is compared with the
+//! median of a sample, so a slow store or noise on all servers excludes none of them.
 
 use crate::load::{Lateness, ServerLoad};
 
-/// A server with less sustained lateness keeps its volumes, whatever the others report.
+/// A server with less lateness keeps its volumes, whatever the others report.
 pub(crate) const MIN_SOURCE_LATENESS: Lateness =
     Lateness { stall_fraction: 0.08, log_write_seconds: 0.25 };
-const MEDIAN_FACTOR: f64 = 4.0;
+pub(crate) const MEDIAN_FACTOR: f64 = 4.0;
 /// The hysteresis: a target's limit is this fraction of the limit at which its volumes would leave.
 const TARGET_LIMIT_FRACTION: f64 = 0.5;
 
@@ -17,8 +17,7 @@ impl Lateness {
     }
 }
 
-/// Returns the sustained lateness above which a server gives its volumes to `others`, or `None` if
-/// `others` is empty.
+/// Returns the lateness above which a server is much later than `others`, or `None` if `others` is empty.
 pub(crate) fn compute_source_limit(others: impl Iterator<Item = ServerLoad>) -> Option<Lateness> {
     let loads = Vec::from_iter(others);
     compute_limit(&loads, loads.len() / 2, 1.0)

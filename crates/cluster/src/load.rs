@@ -7,8 +7,12 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::IoCounts;
 use snapdisk_format::VolumeId;
+use snapdisk_format::manifest::Durability;
 use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_store::Store;
+
+use crate::delays::{DelayReport, REPORTED_SAMPLE_COUNT};
+use crate::quarantine::{Admission, Quarantine};
 
 /// The period of the timer whose delays reveal stalls.
 const PROBE_INTERVAL: Duration = Duration::from_millis(10);
@@ -16,7 +20,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(10);
 const TOLERATED_PROBE_DELAY: Duration = Duration::from_millis(2);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const RECENT_DURATION: Duration = Duration::from_secs(5);
-/// A server that was slow receives no volumes for about this long.
+/// A server that was late receives no volumes for about this long.
 const HISTORY_DURATION: Duration = Duration::from_secs(60);
 /// The time constant of the moving averages of costs.
 const COST_TIME_CONSTANT: Duration = Duration::from_secs(5);
@@ -24,6 +28,10 @@ const COST_TIME_CONSTANT: Duration = Duration::from_secs(5);
 const MOVE_COUNT_DURATION: Duration = Duration::from_secs(10);
 /// The time for which the measurements of a volume wait for its acquisition.
 const UNOWNED_RECORD_LIFETIME: Duration = Duration::from_secs(3);
+/// Servers up to this format version know no [`Admission`], so a quarantined server reports
+/// [`QUARANTINED_LOG_WRITE_SECONDS`] to them.
+const LAST_VERSION_WITHOUT_ADMISSION: u16 = 4;
+const QUARANTINED_LOG_WRITE_SECONDS: f64 = 10.0;
 
 const SECONDS_PER_REQUEST: f64 = 15e-6;
 const SECONDS_PER_FLUSH: f64 = 60e-6;
@@ -45,7 +53,7 @@ pub(crate) struct Lateness {
 /// The measurements that a server reports to the others.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ServerLoad {
-    /// The lateness that has lasted for the last seconds. A single pause does not raise it.
+    /// Always zero. A server of format version 4 requires the field, but reads only its own.
     pub sustained_lateness: Lateness,
     /// The higher one of the mean lateness of the last seconds and that of the last minute.
     pub usual_lateness: Lateness,
@@ -79,6 +87,8 @@ struct Sample {
     duration: Duration,
     stall_duration: Duration,
     log_write_latency: Duration,
+    /// Of the `store` class and the `replicated` one.
+    commit_waits: [Option<Duration>; 2],
 }
 
 #[derive(Default)]
@@ -91,6 +101,9 @@ struct State {
     process_cost: f64,
     cpu_count: usize,
     move_times: VecDeque<Instant>,
+    /// The commit waits up to this time were measured under another load.
+    load_changed_at: Instant,
+    quarantine: Quarantine,
 }
 
 /// A volume's measurements on its current owner.
@@ -113,7 +126,11 @@ impl LoadMeter {
     }
 
     /// Must run on the request threads. `list_counts` returns the counters of each owned volume.
-    pub(crate) async fn measure_load(&self, list_counts: impl Fn() -> Vec<(VolumeId, IoCounts)>) {
+    pub(crate) async fn measure_load(
+        &self,
+        list_counts: impl Fn() -> Vec<(VolumeId, IoCounts)>,
+        take_commit_wait: impl Fn(Durability) -> Option<Duration>,
+    ) {
         let runtime = &self.runtime;
         let (mut time, mut cpu) = (runtime.now(), runtime.get_cpu_usage());
         loop {
@@ -128,9 +145,19 @@ impl LoadMeter {
             }
             let (duration, counts) = (time - start, list_counts());
             let log_write_latency = self.store.get_log_write_latency();
+            let commit_waits = [Durability::Store, Durability::Replicated].map(&take_commit_wait);
             let mut state = self.state.lock();
+            if !counts.is_empty() {
+                state.quarantine.record_service(time, duration);
+            }
             state.cpu_count = cpu.cpu_count;
-            state.add_sample(Sample { end: time, duration, stall_duration, log_write_latency });
+            state.add_sample(Sample {
+                end: time,
+                duration,
+                stall_duration,
+                log_write_latency,
+                commit_waits,
+            });
             let cpu_time = cpu.process_time.saturating_sub(initial_cpu_time);
             state.update_costs(time, duration, cpu_time, counts);
         }
@@ -143,16 +170,55 @@ impl LoadMeter {
             [RECENT_DURATION, HISTORY_DURATION].map(|it| state.compute_mean_lateness(it));
         let request_cost: f64 = state.volumes.values().map(|it| it.load.request_cost).sum();
         let move_times = state.move_times.iter();
+        let mut log_write_seconds = recent.log_write_seconds.max(history.log_write_seconds);
+        if self.store.get_format_version() <= LAST_VERSION_WITHOUT_ADMISSION
+            && matches!(
+                state.quarantine.get_admission(now),
+                Admission::Refused | Admission::UpTo(0)
+            )
+        {
+            log_write_seconds = log_write_seconds.max(QUARANTINED_LOG_WRITE_SECONDS);
+        }
         state.samples.back().map(|_| ServerLoad {
-            sustained_lateness: state.compute_sustained_lateness(),
+            sustained_lateness: Lateness::default(),
             usual_lateness: Lateness {
                 stall_fraction: recent.stall_fraction.max(history.stall_fraction),
-                log_write_seconds: recent.log_write_seconds.max(history.log_write_seconds),
+                log_write_seconds,
             },
             cost: request_cost * state.get_cost_factor(),
             cpu_count: state.cpu_count,
             recent_move_count: move_times.filter(|&&it| now - it < MOVE_COUNT_DURATION).count(),
         })
+    }
+
+    pub(crate) fn get_delay_report(&self) -> DelayReport {
+        let (now, state) = (self.runtime.now(), self.state.lock());
+        let samples = state.samples.iter().rev().take(REPORTED_SAMPLE_COUNT).map(|sample| {
+            let is_current = sample.end >= state.load_changed_at + sample.duration;
+            let convert =
+                |value: Option<Duration>| Some(value.filter(|_| is_current)?.as_secs_f32());
+            let [store_wait, replicated_wait] = sample.commit_waits.map(convert);
+            let stall_fraction = sample.stall_duration.div_duration_f32(sample.duration);
+            [
+                Some(stall_fraction),
+                store_wait,
+                replicated_wait,
+                convert(Some(sample.log_write_latency)),
+            ]
+        });
+        DelayReport { samples: samples.collect(), admission: state.quarantine.get_admission(now) }
+    }
+
+    /// Discards the measured waits, since moves have just removed the load that may have caused them.
+    pub(crate) fn record_load_change(&self) {
+        self.state.lock().load_changed_at = self.runtime.now();
+    }
+
+    /// Starts or extends this server's quarantine, and returns its duration.
+    pub(crate) fn record_slowness(&self) -> Duration {
+        let quarantine = &mut self.state.lock().quarantine;
+        quarantine.record_slowness(self.runtime.now());
+        quarantine.get_duration()
     }
 
     pub(crate) fn get_volume_measurement(&self, id: VolumeId) -> VolumeMeasurement {
@@ -268,19 +334,6 @@ impl State {
         Lateness {
             stall_fraction: stall_duration.div_duration_f64(total_duration.max(duration)),
             log_write_seconds: latency.as_secs_f64() / samples.count().max(1) as f64,
-        }
-    }
-
-    /// Omits the sample with the longest stalls, and takes the lowest latency of any sample.
-    fn compute_sustained_lateness(&self) -> Lateness {
-        let samples = self.iterate_samples(RECENT_DURATION);
-        let total_duration = samples.clone().map(|it| it.duration).sum::<Duration>();
-        let stalls = samples.clone().map(|it| it.stall_duration);
-        let stall_duration = stalls.clone().sum::<Duration>() - stalls.max().unwrap_or_default();
-        let latency = samples.map(|it| it.log_write_latency).min().unwrap_or_default();
-        Lateness {
-            stall_fraction: stall_duration.div_duration_f64(total_duration.max(RECENT_DURATION)),
-            log_write_seconds: latency.as_secs_f64(),
         }
     }
 }

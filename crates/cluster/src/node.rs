@@ -132,7 +132,8 @@ impl Node {
             ids.map(|id| (id, counts.get(&id).copied().unwrap_or_default())).collect()
         };
         if self.config.rebalance_interval.is_some() {
-            self.load_meter.measure_load(list_owned_counts).await;
+            let take_commit_wait = |class| self.get_latest_engine().take_commit_wait(class);
+            self.load_meter.measure_load(list_owned_counts, take_commit_wait).await;
         }
     }
 

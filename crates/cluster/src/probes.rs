@@ -10,6 +10,7 @@ use snapdisk_format::{BLOCK_SIZE, FORMAT_VERSION, LogId};
 use snapdisk_store::Store;
 use snapdisk_volume::volume::Volume;
 
+use crate::delays::DelayReport;
 use crate::error::OwnerError;
 use crate::load::ServerLoad;
 use crate::node::Node;
@@ -78,6 +79,9 @@ pub struct MemberStatus {
     /// A server of format version 3 reports none.
     #[serde(default)]
     pub(crate) load: Option<ServerLoad>,
+    /// A server of format version 4 reports none.
+    #[serde(default)]
+    pub(crate) delays: Option<DelayReport>,
     pub summary: ServerStatus,
 }
 
@@ -123,6 +127,7 @@ impl ServerRequest for GetStatus {
             format_version: FORMAT_VERSION,
             uptime: node.runtime.now() - node.started_at,
             load: node.load_meter.get_server_load(),
+            delays: Some(node.load_meter.get_delay_report()),
             summary,
         })
     }

@@ -146,6 +146,16 @@ impl Acquirer {
         self.attempts.lock().is_stopped = true;
     }
 
+    /// An attempt that starts afterwards finds the log fenced, and sends no request.
+    pub fn fence_if_empty(&self) -> bool {
+        let attempts = self.attempts.lock();
+        let is_empty = attempts.running.is_empty() && self.volumes.count_volumes() == 0;
+        if is_empty {
+            self.logs.store_log.get_lease().fence();
+        }
+        is_empty
+    }
+
     pub async fn wait_for_attempts(&self) {
         let running: Vec<_> = self.attempts.lock().running.values().cloned().collect();
         join_all(running).await;

@@ -18,6 +18,7 @@ use tokio::sync::Semaphore;
 use tokio::sync::oneshot;
 
 use crate::buffer::WriteBuffer;
+use crate::commit_waits::CommitWaits;
 use crate::config::{ConfirmationMode, EngineConfig};
 use crate::large_commit_budget::LargeCommitBudget;
 use crate::stream_window::StreamWindow;
@@ -63,6 +64,7 @@ pub(crate) struct Context {
 pub(crate) struct Counters {
     pub bulk_bytes: Counter,
     pub checkpoints: Counter,
+    pub commit_waits: CommitWaits,
 }
 
 #[derive(Default)]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use snapdisk_blockmap::object_cache::ObjectCache;
 use snapdisk_format::log::LogState;
-use snapdisk_format::manifest::{Incarnation, Manifest};
+use snapdisk_format::manifest::{Durability, Incarnation, Manifest};
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_log::fence::SetFencer;
 use snapdisk_log::lease::Fenced;
@@ -244,6 +244,11 @@ impl Engine {
         self.0.log.get_lease().fence();
     }
 
+    /// Ends the incarnation if it neither owns nor acquires a volume, and returns whether it did.
+    pub fn fence_if_empty(&self) -> bool {
+        self.0.acquirer.fence_if_empty()
+    }
+
     pub fn is_fenced(&self) -> bool {
         self.0.log.get_lease().is_fenced()
     }
@@ -263,6 +268,12 @@ impl Engine {
     /// Under pressure, the write buffer admits a fraction of its capacity.
     pub fn set_memory_pressure(&self, has_memory_pressure: bool) {
         self.0.context.buffer.set_memory_pressure(has_memory_pressure);
+    }
+
+    /// Returns the 90th percentile of the time from a small batch's enqueue to its acknowledgement,
+    /// for the batches of `class` since the previous call.
+    pub fn take_commit_wait(&self, class: Durability) -> Option<Duration> {
+        self.0.context.counters.commit_waits.take_p90(class)
     }
 
     pub fn get_statistics(&self) -> EngineStatistics {

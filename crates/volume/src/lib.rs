@@ -2,6 +2,7 @@
 
 mod acquisition;
 mod buffer;
+mod commit_waits;
 mod config;
 mod context;
 mod edit;

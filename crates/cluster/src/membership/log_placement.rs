@@ -17,6 +17,17 @@ const RESERVATION_PREFIX: &str = "cluster/log-slots/";
 /// Each attempt places up to one server on each shard. The remaining servers choose at random.
 const MAX_ATTEMPT_COUNT: usize = 16;
 const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A relocation compares this many other shards, which are those with the fewest logs.
+const COMPARED_SHARD_COUNT: usize = 12;
+/// The probes of a comparison. They take long enough to meet a shard's intermittent stalls.
+const COMPARISON_PROBE_COUNT: u32 = 12;
+const COMPARISON_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// The probes of a fast shard take at most this multiple of the fastest shard's.
+const MAX_FAST_FACTOR: f64 = 1.25;
+/// Those of a slow shard take more than this multiple of the median shard's.
+const MIN_SLOW_FACTOR: f64 = 1.5;
+/// A smaller difference between two shards does not count.
+const MIN_LATENCY_DIFFERENCE: Duration = Duration::from_millis(10);
 
 pub(crate) struct LogSlot {
     pub shard_index: usize,
@@ -26,23 +37,34 @@ pub(crate) struct LogSlot {
 impl LogSlot {
     /// Reserves the lowest free slot. The earlier incarnations of server `name` occupy none.
     pub async fn reserve(runtime: &Runtime, store: &Store, name: &str) -> Result<Self, StoreError> {
-        let shard_count = store.get_shard_count();
-        if shard_count == 1 {
-            return Ok(Self { shard_index: 0, reservation_key: None });
+        match store.get_shard_count() {
+            1 => Ok(Self { shard_index: 0, reservation_key: None }),
+            count => Self::reserve_among(runtime, store, name, &Vec::from_iter(0..count)).await,
         }
+    }
+
+    /// Like [`Self::reserve`], on one of `shard_indexes`, which must not be empty.
+    pub async fn reserve_among(
+        runtime: &Runtime,
+        store: &Store,
+        name: &str,
+        shard_indexes: &[usize],
+    ) -> Result<Self, StoreError> {
         let content = runtime.random_u64().to_string();
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let free_slots = list_free_slots(store, name).await?.into_iter().enumerate();
-            let (shard_index, slot) = free_slots
-                .min_by_key(|&(_, slot)| (slot, runtime.random_u64()))
-                .expect("a store has at least one shard");
+            let free_slots = list_free_slots(store, name).await?;
+            let (shard_index, slot) =
+                (shard_indexes.iter().map(|&index| (index, free_slots[index])))
+                    .min_by_key(|&(_, slot)| (slot, runtime.random_u64()))
+                    .expect("`shard_indexes` is not empty");
             let key = get_reservation_key(shard_index, slot);
             let outcome = store.compare_and_swap(&key, None, content.clone().into()).await?;
             if let PutOutcome::Applied(_) = outcome {
                 return Ok(Self { shard_index, reservation_key: Some(key) });
             }
         }
-        let shard_index = (runtime.random_u64() % shard_count as u64) as usize;
+        let shard_index =
+            shard_indexes[(runtime.random_u64() % shard_indexes.len() as u64) as usize];
         Ok(Self { shard_index, reservation_key: None })
     }
 
@@ -77,17 +99,72 @@ impl LogSlot {
     }
 }
 
+/// The result of probing a log's shard and some others.
+pub(crate) struct ShardComparison {
+    pub is_own_shard_slow: bool,
+    /// The other shards that are about as fast as the fastest.
+    pub fast_shard_indexes: Vec<usize>,
+}
+
+/// Compares `own_shard_index`, the shard of the log of server `name`, with others. It takes 3 s.
+pub(crate) async fn compare_shards(
+    runtime: &Runtime,
+    store: &Store,
+    name: &str,
+    own_shard_index: usize,
+) -> Result<ShardComparison, StoreError> {
+    let free_slots = list_free_slots(store, name).await?;
+    let mut indexes = Vec::from_iter(0..store.get_shard_count());
+    indexes.sort_by_cached_key(|&it| (it != own_shard_index, free_slots[it], runtime.random_u64()));
+    indexes.truncate(1 + COMPARED_SHARD_COUNT);
+    let latencies = join_all(indexes.iter().map(|&it| measure_shard(runtime, store, it))).await;
+    let mut sorted = latencies.clone();
+    sorted.sort();
+    let compute_limit =
+        |latency: Duration, factor| latency.mul_f64(factor).max(latency + MIN_LATENCY_DIFFERENCE);
+    let limit = compute_limit(sorted[0], MAX_FAST_FACTOR).min(PROBE_TIMEOUT / 2);
+    let median = sorted[(sorted.len() - 1) / 2];
+    let others = indexes.iter().zip(&latencies).skip(1);
+    Ok(ShardComparison {
+        is_own_shard_slow: latencies[0] > compute_limit(median, MIN_SLOW_FACTOR),
+        fast_shard_indexes: others
+            .filter(|(_, it)| **it <= limit)
+            .map(|(index, _)| *index)
+            .collect(),
+    })
+}
+
+/// Returns the mean latency of a write and a read. A failure counts as [`PROBE_TIMEOUT`].
+async fn measure_shard(runtime: &Runtime, store: &Store, shard_index: usize) -> Duration {
+    let key = find_probe_key(store, shard_index);
+    let measure = async |index| {
+        runtime.sleep(COMPARISON_PROBE_INTERVAL * index).await;
+        let start = runtime.now();
+        match runtime.timeout(PROBE_TIMEOUT, store.probe_path(&key)).await {
+            Ok(Ok(())) => runtime.now() - start,
+            _ => PROBE_TIMEOUT,
+        }
+    };
+    let latencies = join_all((0..COMPARISON_PROBE_COUNT).map(measure)).await;
+    store.delete_path_probe(&key);
+    latencies.into_iter().sum::<Duration>() / COMPARISON_PROBE_COUNT
+}
+
 /// Returns whether shard `shard_index` accepts one write and read at once.
 pub(crate) async fn probe_shard(runtime: &Runtime, store: &Store, shard_index: usize) -> bool {
-    let key = (0_u64..)
-        .map(|number| format!("shard-{number}"))
-        .find(|key| store.get_shard_index(key) == shard_index)
-        .expect("the hash of the keys reaches every shard");
+    let key = find_probe_key(store, shard_index);
     let is_reached = runtime.timeout(PROBE_TIMEOUT, store.probe_path(&key)).await == Ok(Ok(()));
     if is_reached {
         store.delete_path_probe(&key);
     }
     is_reached
+}
+
+fn find_probe_key(store: &Store, shard_index: usize) -> String {
+    (0_u64..)
+        .map(|number| format!("shard-{number}"))
+        .find(|key| store.get_shard_index(key) == shard_index)
+        .expect("the hash of the keys reaches every shard")
 }
 
 fn get_reservation_key(shard_index: usize, slot: usize) -> String {

@@ -1,20 +1,29 @@
 //! Background tasks that balance the load: they release idle volumes, and execute the moves that
 //! [`super::planning`] chooses.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
-use snapdisk_format::keys;
+use parking_lot::Mutex;
 use snapdisk_format::manifest::{Durability, Incarnation};
+use snapdisk_format::{VolumeId, keys};
+use snapdisk_runtime::{Instant, Task};
 use snapdisk_volume::volume::{ReleaseKind, Volume, VolumeError};
 
+use crate::delays::{DelayLimits, Signal};
+use crate::error::OwnerError;
+use crate::events;
 use crate::load::VolumeMeasurement;
 use crate::node::Node;
 use crate::placement::load_sampling::{LoadSampler, Targets};
+use crate::placement::log_relocation::LogRelocator;
 use crate::placement::moves::{Mover, release_volume};
-use crate::placement::planning::{Candidate, MoveReason, PlannedMove, Planner, may_be_overloaded};
+use crate::placement::planning::{Candidate, MoveReason, PlannedMove, Planner};
 use crate::placement::scoring::{MIN_SURPLUS_COUNT, Target};
+use crate::quarantine::Admission;
 use crate::volume_tasks::VolumeTasks;
 
 const MAX_CONCURRENT_RELEASES: usize = 16;
@@ -25,13 +34,32 @@ const RELEASE_SLOT_TIMEOUT: Duration = Duration::from_secs(30);
 /// A server that may be slow or busy starts its next round after this fraction of the usual delay.
 const OVERLOAD_CHECKS_PER_ROUND: u32 = 4;
 const MAX_PREFERRED_MEMBER_COUNT: usize = 8;
-const BATCH_TIMEOUT: Duration = Duration::from_secs(30);
+/// After this time, the slow moves of a batch continue beside later batches.
+const BATCH_TIMEOUT: Duration = Duration::from_secs(3);
+/// A move that has not begun to release its volume by then is cancelled.
+const MOVE_TIMEOUT: Duration = Duration::from_secs(30);
+/// No batch starts while this many moves are running.
+const MAX_RUNNING_MOVE_COUNT: usize = 64;
+/// For this long, the limits of a sample decide whether the server may be slow.
+const DELAY_LIMIT_LIFETIME: Duration = Duration::from_secs(30);
+
+/// A move whose task returns whether it has succeeded. Dropping it cancels the move.
+struct RunningMove {
+    target: Incarnation,
+    cost: f64,
+    task: Task<bool>,
+}
+
+type RunningMoves = BTreeMap<VolumeId, RunningMove>;
 
 /// Reduces this server's load.
 pub(crate) struct Balancer {
     node: Arc<Node>,
     sampler: Arc<LoadSampler>,
     mover: Arc<Mover>,
+    relocator: Arc<LogRelocator>,
+    /// The limits of the last sample, and its time.
+    delay_limits: Mutex<Option<(DelayLimits, Instant)>>,
 }
 
 impl Balancer {
@@ -39,8 +67,15 @@ impl Balancer {
         node: &Arc<Node>,
         sampler: &Arc<LoadSampler>,
         mover: &Arc<Mover>,
+        relocator: &Arc<LogRelocator>,
     ) -> Arc<Self> {
-        Arc::new(Self { node: node.clone(), sampler: sampler.clone(), mover: mover.clone() })
+        Arc::new(Self {
+            node: node.clone(),
+            sampler: sampler.clone(),
+            mover: mover.clone(),
+            relocator: relocator.clone(),
+            delay_limits: Mutex::default(),
+        })
     }
 
     pub(crate) async fn release_idle_volumes(self: Arc<Self>) {
@@ -81,50 +116,111 @@ impl Balancer {
 
     pub(crate) async fn rebalance_volumes(self: Arc<Self>) {
         let Some(interval) = self.node.config.rebalance_interval else { return };
-        let runtime = &self.node.runtime;
+        let (runtime, mut running) = (&self.node.runtime, RunningMoves::new());
         loop {
             let (start, delay) = (runtime.now(), interval / 2 + runtime.random_duration(interval));
             while runtime.now() - start < delay {
                 runtime.sleep(delay / OVERLOAD_CHECKS_PER_ROUND).await;
-                if may_be_overloaded(&self.describe_source(0)) {
+                if self.may_be_overloaded(&self.describe_source(0)) {
                     break;
                 }
             }
             let mut targets = Vec::new();
-            while let Some(used_targets) = Box::pin(self.move_batch(targets)).await {
+            while let Some(used_targets) = Box::pin(self.move_batch(targets, &mut running)).await {
                 targets = used_targets;
             }
         }
     }
 
-    /// Returns the batch's targets if all its moves have succeeded. Without the `previous_targets` of
-    /// an earlier batch, a small sample first decides whether a large one is needed.
-    async fn move_batch(&self, previous_targets: Vec<Incarnation>) -> Option<Vec<Incarnation>> {
+    /// Reports whether `source` may be slow or busy, which only a new sample can decide.
+    fn may_be_overloaded(&self, source: &Target) -> bool {
+        let (now, limits) = (self.node.runtime.now(), self.delay_limits.lock().clone());
+        let limits = limits.filter(|(_, time)| now - *time < DELAY_LIMIT_LIFETIME);
+        let limits = limits.map_or_else(DelayLimits::create_lowest, |(limits, _)| limits);
+        source.is_busy()
+            || !limits.list_slow_signals(&self.node.load_meter.get_delay_report()).is_empty()
+    }
+
+    /// Returns the batch's targets if another batch may follow at once. Without the `previous_targets`
+    /// of an earlier batch, a small sample first decides whether a large one is needed.
+    async fn move_batch(
+        self: &Arc<Self>,
+        previous_targets: Vec<Incarnation>,
+        running: &mut RunningMoves,
+    ) -> Option<Vec<Incarnation>> {
+        running.retain(|_, it| (&mut it.task).now_or_never().is_none());
+        if running.len() >= MAX_RUNNING_MOVE_COUNT {
+            return None;
+        }
         let mut volumes = self.node.get_engine().await.list_volumes();
         // An unused volume is released soon, and a move would abort its compaction.
-        volumes
-            .retain(|it| it.get_status().session_count > 0 && !self.mover.is_moving(it.get_id()));
+        volumes.retain(|it| {
+            it.get_status().session_count > 0
+                && !self.mover.is_moving(it.get_id())
+                && !running.contains_key(&it.get_id())
+        });
         let candidates = Vec::from_iter(volumes.iter().map(|it| self.describe_candidate(it)));
         let mut included = previous_targets;
         if included.is_empty() {
-            let moves = self.plan_moves(&candidates, Targets::SINGLE_SAMPLE_COUNT, &[]).await;
-            included.push(moves.into_iter().next()?.1);
+            let plan = self.plan_moves(&candidates, Targets::SINGLE_SAMPLE_COUNT, &[], running);
+            included.push(plan.await.into_iter().next()?.1);
         }
         let loads = candidates.iter().map(|candidate| &candidate.load);
         included.extend(self.sampler.select_preferred_members(loads, MAX_PREFERRED_MEMBER_COUNT));
         let included = remove_duplicates(included);
-        let moves = self.plan_moves(&candidates, Targets::BATCH_SAMPLE_COUNT, &included).await;
+        let moves =
+            self.plan_moves(&candidates, Targets::BATCH_SAMPLE_COUNT, &included, running).await;
         let reason = moves.first()?.0.reason;
-        tracing::info!(?reason, count = moves.len(), load = ?self.node.load_meter.get_server_load(), "rebalancing");
-        if matches!(reason, MoveReason::Stalls | MoveReason::SlowLog) {
-            self.node.runtime.record_event(&crate::events::SERVER_SLOW);
+        self.record_batch(reason, moves.len());
+        let start_move = |(planned, target): (PlannedMove, Incarnation)| {
+            let index = planned.candidate_index;
+            let transfer = self.clone().move_volume(volumes[index].clone(), target.clone(), reason);
+            let (cost, task) = (candidates[index].cost, self.node.runtime.spawn(transfer));
+            (volumes[index].get_id(), RunningMove { target, cost, task })
+        };
+        let batch = Vec::from_iter(moves.into_iter().map(start_move));
+        let targets = remove_duplicates(batch.iter().map(|(_, it)| it.target.clone()).collect());
+        let results = self.wait_for_batch(batch, running).await;
+        if matches!(reason, MoveReason::Busy | MoveReason::SlowUnderLoad(_)) {
+            self.node.load_meter.record_load_change();
         }
-        let transfers =
-            moves.iter().map(|(it, target)| self.move_volume(&volumes[it.candidate_index], target));
-        // After the timeout the moves continue, and the next batch omits their volumes.
-        let results = self.node.runtime.timeout(BATCH_TIMEOUT, join_all(transfers)).await.ok()?;
-        let targets = remove_duplicates(moves.into_iter().map(|(_, target)| target).collect());
-        results.into_iter().all(|is_moved| is_moved).then_some(targets)
+        // A slow server's remaining volumes do not wait for its slow moves.
+        let is_urgent = matches!(reason, MoveReason::Slow(_));
+        results.into_iter().all(|result| result.unwrap_or(is_urgent)).then_some(targets)
+    }
+
+    /// Returns whether each move has succeeded, or `None` for one that it has added to `running`.
+    async fn wait_for_batch(
+        &self,
+        batch: Vec<(VolumeId, RunningMove)>,
+        running: &mut RunningMoves,
+    ) -> Vec<Option<bool>> {
+        let wait = async |(id, mut started): (VolumeId, RunningMove)| {
+            let result = self.node.runtime.timeout(BATCH_TIMEOUT, &mut started.task).await;
+            result.map_err(|_| (id, started))
+        };
+        let results = join_all(batch.into_iter().map(wait)).await.into_iter();
+        results.map(|result| result.map_err(|slow_move| running.extend([slow_move])).ok()).collect()
+    }
+
+    fn record_batch(&self, reason: MoveReason, count: usize) {
+        let Node { runtime, load_meter, .. } = &*self.node;
+        let load = load_meter.get_server_load();
+        let Some(signal) = reason.get_signal() else {
+            return tracing::info!(?reason, count, ?load, "rebalancing");
+        };
+        let report = load_meter.get_delay_report();
+        let values =
+            Vec::from_iter((0..report.samples.len()).map(|age| report.get_value(signal, age)));
+        let values =
+            Vec::from_iter(values.into_iter().flatten().map(|it| (it * 1e3).round() / 1e3));
+        let limit = self.delay_limits.lock().as_ref().map(|(it, _)| it.get_newest_limit(signal));
+        let quarantine = load_meter.record_slowness();
+        tracing::info!(?reason, count, limit, ?values, ?quarantine, ?load, "rebalancing");
+        runtime.record_event(&events::SERVER_SLOW);
+        if signal.depends_on_log_shard() {
+            self.relocator.suspect_log_shard();
+        }
     }
 
     /// Returns each move with its target.
@@ -133,21 +229,32 @@ impl Balancer {
         candidates: &[Candidate],
         sample_count: usize,
         included: &[Incarnation],
+        running: &RunningMoves,
     ) -> Vec<(PlannedMove, Incarnation)> {
-        let source = self.describe_source(candidates.len());
+        let mut source = self.describe_source(candidates.len());
         let mut classes = candidates.iter().map(|candidate| candidate.class);
         let unsupported_class = classes.find(|&class| !source.supports_class(class));
         let may_move = source.volume_count >= MIN_SURPLUS_COUNT
             || unsupported_class.is_some()
-            || source.volume_count > 0 && may_be_overloaded(&source);
+            || source.volume_count > 0 && self.may_be_overloaded(&source);
         if !may_move || self.node.is_draining() {
             return Vec::new();
         }
         let (class, own_log) = (unsupported_class.unwrap_or_default(), Some(source.server.log));
-        let targets =
-            self.sampler.sample_targets(class, sample_count, own_log, included).await.loads;
+        let Targets { loads: mut targets, delay_limits, .. } =
+            self.sampler.sample_targets(class, sample_count, own_log, included).await;
+        for RunningMove { target, cost, .. } in running.values() {
+            source.load.iter_mut().for_each(|load| load.cost = (load.cost - cost).max(0.0));
+            let sampled = targets.iter_mut().filter(|it| it.server == *target);
+            sampled.for_each(|it| it.add_volume(*cost));
+        }
+        let mut slow_signals = Vec::new();
+        if let Some(limits) = delay_limits {
+            slow_signals = limits.list_slow_signals(&self.node.load_meter.get_delay_report());
+            *self.delay_limits.lock() = Some((limits.repeat_newest(), self.node.runtime.now()));
+        }
         let member_count = self.sampler.get_member_count();
-        let planner = Planner { source, candidates, targets, member_count };
+        let planner = Planner { source, candidates, targets, member_count, slow_signals };
         let moves = planner.plan_moves().into_iter();
         moves.map(|it| (it, planner.targets[it.target_index].server.clone())).collect()
     }
@@ -160,6 +267,7 @@ impl Balancer {
             log_shard_index: self.node.store.get_shard_index(&keys::get_log_state_key(server.log)),
             load: self.node.load_meter.get_server_load(),
             is_slow: false,
+            admission: Admission::Unlimited,
             server,
         }
     }
@@ -179,18 +287,33 @@ impl Balancer {
     }
 
     /// Returns whether the move has succeeded.
-    async fn move_volume(&self, volume: &Volume, target: &Incarnation) -> bool {
-        self.node.load_meter.record_move();
+    async fn move_volume(
+        self: Arc<Self>,
+        volume: Volume,
+        target: Incarnation,
+        reason: MoveReason,
+    ) -> bool {
+        let Node { runtime, load_meter, .. } = &*self.node;
+        load_meter.record_move();
         let transfer = async {
             volume.prepare_checkpoint().await?;
-            self.mover.transfer_volume(volume, target, None).await
+            self.mover.transfer_volume(&volume, &target, None).await
         };
-        let result = transfer.await;
-        match &result {
-            Ok(_) => self.node.runtime.mark_coverage("volume_rebalanced"),
-            Err(error) => tracing::warn!(volume = %volume.get_id(), %error, "cannot rebalance"),
+        let result =
+            runtime.timeout(MOVE_TIMEOUT, transfer).await.map_err(OwnerError::create_retry);
+        if let Err(error) = result.flatten() {
+            tracing::warn!(volume = %volume.get_id(), %error, "cannot rebalance");
+            return false;
         }
-        result.is_ok()
+        runtime.mark_coverage("volume_rebalanced");
+        runtime.record_event(match reason {
+            MoveReason::Slow(Signal::Stalls) => &events::MOVED_FOR_STALLS,
+            MoveReason::Slow(_) | MoveReason::SlowUnderLoad(_) => &events::MOVED_FOR_COMMITS,
+            MoveReason::UnsupportedClass => &events::MOVED_FOR_CLASS,
+            MoveReason::Busy => &events::MOVED_FOR_LOAD,
+            MoveReason::Surplus => &events::MOVED_FOR_SURPLUS,
+        });
+        true
     }
 }
 

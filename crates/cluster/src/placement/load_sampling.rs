@@ -10,6 +10,7 @@ use snapdisk_format::keys::get_log_state_key;
 use snapdisk_format::manifest::{Durability, Incarnation};
 use snapdisk_volume::volume::Volume;
 
+use crate::delays::{DelayLimits, DelayReport, Signal};
 use crate::lateness::compute_target_limit;
 use crate::load::{VolumeLoad, VolumeMeasurement};
 use crate::membership::Membership;
@@ -17,6 +18,10 @@ use crate::node::{Node, Phase, has_replica_disk};
 use crate::peers::Peers;
 use crate::placement::scoring::{Affinity, Target, score_target};
 use crate::probes::{GetStatus, MemberStatus};
+use crate::quarantine::Admission;
+
+/// A server with this score is about to lose its own volumes, so it gets no others.
+const MAX_TARGET_SCORE: f32 = 0.5;
 
 /// Servers that take volumes.
 pub(crate) struct Targets {
@@ -25,6 +30,8 @@ pub(crate) struct Targets {
     pub is_isolated: bool,
     /// A member has answered without a lease.
     pub has_member_without_lease: bool,
+    /// What the delays of the other members among `loads` allow.
+    pub delay_limits: Option<DelayLimits>,
 }
 
 impl Targets {
@@ -151,7 +158,7 @@ impl LoadSampler {
     pub(crate) async fn query_targets(&self, sample: Vec<&Incarnation>) -> Targets {
         let is_peer = |member: &Incarnation| member.address != self.node.nbd_address;
         let peer_count = sample.iter().filter(|member| is_peer(member)).count();
-        let (mut loads, mut answer_count) = (Vec::new(), 0);
+        let (mut loads, mut reports, mut answer_count) = (Vec::new(), Vec::new(), 0);
         let query =
             |member| async move { (member, self.peers.query_peer(member, GetStatus).await) };
         let mut queries: FuturesUnordered<_> = sample.into_iter().map(query).collect();
@@ -167,10 +174,13 @@ impl LoadSampler {
             let Some((member, status)) = answer else { break };
             has_member_without_lease |= status.as_ref().is_some_and(|status| !status.has_lease);
             answer_count += usize::from(status.is_some() && is_peer(member));
-            if let Some(status) =
+            if let Some(mut status) =
                 status.filter(|status| status.is_taking_volumes(member, &self.node.store))
             {
-                loads.push(self.create_target(member, status));
+                let report = status.delays.take();
+                let admission = report.as_ref().map(|it| it.admission).unwrap_or_default();
+                loads.push(self.create_target(member, status, admission));
+                reports.push(report);
                 if is_peer(member) {
                     // There is a target now, so a dead member is not worth its whole timeout.
                     deadline
@@ -178,11 +188,24 @@ impl LoadSampler {
                 }
             }
         }
-        self.mark_slow_targets(&mut loads);
-        Targets { loads, is_isolated: answer_count * 3 < peer_count, has_member_without_lease }
+        let peers = loads.iter().zip(&reports).filter(|(target, _)| is_peer(&target.server));
+        let peers = peers.filter_map(|(peer, report)| Some((peer.load.as_ref()?, report.as_ref())));
+        let delay_limits = DelayLimits::compute(&Vec::from_iter(peers));
+        self.mark_slow_targets(&mut loads, &reports, delay_limits.as_ref());
+        Targets {
+            loads,
+            is_isolated: answer_count * 3 < peer_count,
+            has_member_without_lease,
+            delay_limits,
+        }
     }
 
-    fn create_target(&self, member: &Incarnation, status: MemberStatus) -> Target {
+    fn create_target(
+        &self,
+        member: &Incarnation,
+        status: MemberStatus,
+        admission: Admission,
+    ) -> Target {
         Target {
             server: member.clone(),
             volume_count: status.summary.volume_count,
@@ -190,17 +213,28 @@ impl LoadSampler {
             log_shard_index: self.node.store.get_shard_index(&get_log_state_key(member.log)),
             load: status.load,
             is_slow: false,
+            admission,
         }
     }
 
     /// This server's own lateness counts towards the median, even if it is no target.
-    fn mark_slow_targets(&self, targets: &mut [Target]) {
+    fn mark_slow_targets(
+        &self,
+        targets: &mut [Target],
+        reports: &[Option<DelayReport>],
+        delay_limits: Option<&DelayLimits>,
+    ) {
         let peers = targets.iter().filter(|target| !self.node.is_self(&target.server));
         let loads =
             peers.filter_map(|peer| peer.load).chain(self.node.load_meter.get_server_load());
         let Some(limit) = compute_target_limit(loads) else { return };
-        for target in targets {
-            target.is_slow = target.load.is_some_and(|load| load.usual_lateness.exceeds(limit));
+        for (target, report) in targets.iter_mut().zip(reports) {
+            let has_delays = delay_limits.zip(report.as_ref()).is_some_and(|(limits, report)| {
+                Signal::ALL.iter().any(|&it| limits.compute_score(report, it) > MAX_TARGET_SCORE)
+            });
+            target.is_slow = has_delays
+                || target.admission == Admission::Refused
+                || target.load.is_some_and(|load| load.usual_lateness.exceeds(limit));
         }
     }
 

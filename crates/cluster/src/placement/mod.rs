@@ -3,6 +3,7 @@
 pub(crate) mod balancing;
 pub(crate) mod drain;
 pub(crate) mod load_sampling;
+pub(crate) mod log_relocation;
 pub(crate) mod moves;
 mod planning;
 pub(crate) mod recovery;

@@ -1,7 +1,7 @@
 //! Plans one batch of a server's rebalancing, without I/O, time or randomness.
 //!
 //! A move stalls its volume and leaves it with a cold cache, so each [`MoveReason`] has a threshold
-//! that no other reason can undo. See `journal/placement-by-load.md`.
+//! that no other reason can undo. See `journal/placement-by-load.md` and `journal/slow-servers.md`.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -9,8 +9,8 @@ use std::time::Duration;
 use snapdisk_format::manifest::Durability;
 
 use super::scoring::{Affinity, BUSY_UTILIZATION, Target, has_surplus, score_target};
-use crate::lateness::{MIN_SOURCE_LATENESS, compute_source_limit};
-use crate::load::{Lateness, VolumeLoad};
+use crate::delays::Signal;
+use crate::load::VolumeLoad;
 
 /// For a server that is slow, or that lacks its volumes' class.
 const MAX_URGENT_BATCH_SIZE: usize = 32;
@@ -19,6 +19,12 @@ const MAX_BATCH_SIZE: usize = 8;
 /// The cluster starts this many moves in 10 s, or one for [`VOLUMES_PER_ALLOWED_MOVE`] volumes.
 const MIN_CLUSTER_MOVE_LIMIT: f64 = 64.0;
 const VOLUMES_PER_ALLOWED_MOVE: f64 = 10.0;
+/// Multiplies that limit for slow servers, so that other moves cannot exhaust theirs.
+const SLOW_SERVER_LIMIT_FACTOR: f64 = 2.0;
+/// A server may be slow by its own traffic if its cost is this multiple of the others' mean, and at
+/// least [`MIN_HEAVY_COST`], which is about 5 MB/s of writes.
+const HEAVY_COST_FACTOR: f64 = 2.0;
+const MIN_HEAVY_COST: f64 = 0.02;
 
 /// The volumes of a slow server may raise a target's utilization to this.
 const MAX_TARGET_UTILIZATION: f64 = 0.8;
@@ -31,14 +37,14 @@ const MIN_RESIDENCE_TIME: Duration = Duration::from_secs(30);
 /// A server keeps this share of the mean, so that it does not become a target itself.
 const MIN_SHARE_OF_MEAN: f64 = 0.9;
 
-/// In descending order of priority. A batch has one reason.
+/// A batch has one reason.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum MoveReason {
-    /// The server's process stalls much more than the others'. All its volumes leave.
-    Stalls,
-    /// The server's log is much slower than the others'. Half of its volumes leave, since their own
-    /// traffic may be the cause.
-    SlowLog,
+    /// The server's delays exceed the others'. All affected volumes leave.
+    Slow(Signal),
+    /// The same, but the server has far more traffic than the others, which may be the cause. Half of
+    /// the affected volumes leave, and the server then measures again.
+    SlowUnderLoad(Signal),
     /// The server has no replica disk for its `replicated` volumes.
     UnsupportedClass,
     /// The volumes' requests occupy much more of the server's CPUs than of a target's.
@@ -47,13 +53,14 @@ pub(crate) enum MoveReason {
     Surplus,
 }
 
-const REASONS: [MoveReason; 5] = [
-    MoveReason::Stalls,
-    MoveReason::SlowLog,
-    MoveReason::UnsupportedClass,
-    MoveReason::Busy,
-    MoveReason::Surplus,
-];
+impl MoveReason {
+    pub fn get_signal(self) -> Option<Signal> {
+        match self {
+            Self::Slow(signal) | Self::SlowUnderLoad(signal) => Some(signal),
+            _ => None,
+        }
+    }
+}
 
 /// A volume that is in use on the planning server.
 #[derive(Clone, Default)]
@@ -83,23 +90,39 @@ pub(crate) struct Planner<'a> {
     /// A sample of the other servers.
     pub targets: Vec<Target>,
     pub member_count: usize,
-}
-
-/// Reports whether `source` may be slow or busy, which only a comparison with others can decide.
-pub(crate) fn may_be_overloaded(source: &Target) -> bool {
-    source.is_busy() || source.get_sustained_lateness().exceeds(MIN_SOURCE_LATENESS)
+    /// The signals by which `source` is slow, compared with `targets`.
+    pub slow_signals: Vec<Signal>,
 }
 
 impl Planner<'_> {
     pub fn plan_moves(&self) -> Vec<PlannedMove> {
-        let move_limit = self.compute_move_limit();
-        let plans = REASONS.into_iter().map(|reason| self.clone().plan_batch(reason, move_limit));
+        let plans = self.list_reasons().into_iter().map(|reason| self.clone().plan_batch(reason));
         plans.into_iter().find(|moves| !moves.is_empty()).unwrap_or_default()
+    }
+
+    /// In descending order of priority. A busy server is relieved before its commits count, since
+    /// its load may explain them.
+    fn list_reasons(&self) -> Vec<MoveReason> {
+        let has_stalls = self.slow_signals.contains(&Signal::Stalls);
+        let mut reasons = Vec::from_iter(has_stalls.then_some(MoveReason::Slow(Signal::Stalls)));
+        reasons.extend((!self.source.has_replica_disk).then_some(MoveReason::UnsupportedClass));
+        reasons.extend(self.source.is_busy().then_some(MoveReason::Busy));
+        let targets = || self.iterate_healthy_targets();
+        let mean_cost = targets().map(Target::get_cost).sum::<f64>() / targets().count() as f64;
+        let is_heavy = self.source.get_cost() > MIN_HEAVY_COST.max(mean_cost * HEAVY_COST_FACTOR);
+        let signals = self.slow_signals.iter().copied().filter(|&it| it != Signal::Stalls);
+        reasons.extend(signals.map(if is_heavy {
+            MoveReason::SlowUnderLoad
+        } else {
+            MoveReason::Slow
+        }));
+        reasons.push(MoveReason::Surplus);
+        reasons
     }
 
     /// Returns this server's share of the moves that the cluster's limit still allows. The sample
     /// provides estimates of the cluster's volumes, its recent moves and its servers that need moves.
-    fn compute_move_limit(&self) -> usize {
+    fn compute_move_limit(&self, reason: MoveReason) -> usize {
         let scale = self.member_count.saturating_sub(1) as f64 / self.targets.len().max(1) as f64;
         let estimate_total = |get_value: &dyn Fn(&Target) -> f64| {
             get_value(&self.source) + self.targets.iter().map(get_value).sum::<f64>() * scale
@@ -107,13 +130,16 @@ impl Planner<'_> {
         let volume_count = estimate_total(&|server| server.volume_count as f64);
         let move_count =
             estimate_total(&|it| it.load.map_or(0.0, |it| it.recent_move_count as f64));
-        let emptiest = self.iterate_healthy_targets().min_by_key(|target| target.volume_count);
+        let is_source_slow = reason.get_signal().is_some();
+        let open_targets = self.iterate_healthy_targets().filter(|it| !it.is_quarantined());
+        let emptiest = open_targets.min_by_key(|it| it.volume_count).filter(|_| !is_source_slow);
         let source_count = estimate_total(&|server| {
             let has_surplus = emptiest.is_some_and(|it| has_surplus(server.volume_count, it));
             let is_overloaded = server.volume_count > 0 && (server.is_slow || server.is_busy());
             f64::from(has_surplus || is_overloaded)
         });
-        let limit = MIN_CLUSTER_MOVE_LIMIT.max(volume_count / VOLUMES_PER_ALLOWED_MOVE);
+        let factor = if is_source_slow { SLOW_SERVER_LIMIT_FACTOR } else { 1.0 };
+        let limit = MIN_CLUSTER_MOVE_LIMIT.max(volume_count / VOLUMES_PER_ALLOWED_MOVE) * factor;
         ((limit - move_count) / source_count.max(1.0)).ceil() as usize
     }
 
@@ -128,26 +154,22 @@ impl Planner<'_> {
 
     /// Returns the number of moves that `reason` justifies in one batch.
     fn compute_batch_size(&self, reason: MoveReason) -> usize {
-        let Lateness { stall_fraction, log_write_seconds } = self.source.get_sustained_lateness();
-        let limits = compute_source_limit(self.targets.iter().filter_map(|target| target.load));
-        let (applies, size) = match reason {
-            MoveReason::Stalls => {
-                (limits.is_some_and(|it| stall_fraction > it.stall_fraction), MAX_URGENT_BATCH_SIZE)
+        match reason {
+            MoveReason::Slow(_) | MoveReason::UnsupportedClass => MAX_URGENT_BATCH_SIZE,
+            MoveReason::SlowUnderLoad(signal) => {
+                let affected = self.candidates.iter().filter(|it| signal.affects_class(it.class));
+                affected.count().div_ceil(2).min(MAX_URGENT_BATCH_SIZE)
             }
-            MoveReason::SlowLog => (
-                limits.is_some_and(|it| log_write_seconds > it.log_write_seconds)
-                    && self.source.load.is_some_and(|load| load.recent_move_count == 0),
-                self.candidates.len().div_ceil(2).min(MAX_URGENT_BATCH_SIZE),
-            ),
-            MoveReason::UnsupportedClass => (!self.source.has_replica_disk, MAX_URGENT_BATCH_SIZE),
-            MoveReason::Busy => (self.source.is_busy(), MAX_BATCH_SIZE),
-            MoveReason::Surplus => (true, MAX_BATCH_SIZE),
-        };
-        if applies { size } else { 0 }
+            MoveReason::Busy | MoveReason::Surplus => MAX_BATCH_SIZE,
+        }
     }
 
-    fn plan_batch(mut self, reason: MoveReason, move_limit: usize) -> Vec<PlannedMove> {
-        let (mut moves, batch_size) = (Vec::new(), self.compute_batch_size(reason).min(move_limit));
+    fn plan_batch(mut self, reason: MoveReason) -> Vec<PlannedMove> {
+        let batch_size = self.compute_batch_size(reason).min(self.compute_move_limit(reason));
+        if reason.get_signal().is_some_and(Signal::depends_on_log_shard) {
+            self.avoid_log_shard();
+        }
+        let mut moves = Vec::new();
         let mut remaining_indexes = Vec::from_iter(0..self.candidates.len());
         while moves.len() < batch_size && self.is_above_mean(reason) {
             let options = remaining_indexes.iter().filter_map(|&candidate_index| {
@@ -162,6 +184,14 @@ impl Planner<'_> {
             moves.push(best);
         }
         moves
+    }
+
+    /// The other logs on the shard of the source's may be as slow, and not know it yet.
+    fn avoid_log_shard(&mut self) {
+        let shard_index = self.source.log_shard_index;
+        if self.iterate_healthy_targets().any(|target| target.log_shard_index != shard_index) {
+            self.targets.iter_mut().for_each(|it| it.is_slow |= it.log_shard_index == shard_index);
+        }
     }
 
     fn is_above_mean(&self, reason: MoveReason) -> bool {
@@ -188,10 +218,11 @@ impl Planner<'_> {
         let loses_class =
             source.supports_class(volume.class) && !target.supports_class(volume.class);
         // A move pauses the volume for a checkpoint. A slow server may be alone in finding a shard
-        // congested, as another server's fast log on that shard proves.
+        // congested, as another server's fast log on that shard proves. If its own log is there, the
+        // volume already waits for that shard.
         let is_shard_congested = volume.congested_shard.is_some_and(|shard_index| {
-            !matches!(reason, MoveReason::Stalls | MoveReason::SlowLog)
-                || !self.iterate_healthy_targets().any(|it| it.log_shard_index == shard_index)
+            let mut servers = self.iterate_healthy_targets().chain([source]);
+            reason.get_signal().is_none() || !servers.any(|it| it.log_shard_index == shard_index)
         });
         if target.is_slow || loses_class || is_shard_congested {
             return false;
@@ -206,8 +237,16 @@ impl Planner<'_> {
         let has_settled =
             volume.load.previous_owner.is_none() || volume.residence_time >= MIN_RESIDENCE_TIME;
         match reason {
-            MoveReason::Stalls => has_capacity,
-            MoveReason::SlowLog => has_capacity && has_settled,
+            MoveReason::Slow(signal) => has_capacity && signal.affects_class(volume.class),
+            // A volume that causes most of the load would make its target slow, so it leaves last.
+            MoveReason::SlowUnderLoad(signal) => {
+                let mut affected =
+                    self.candidates.iter().filter(|it| signal.affects_class(it.class));
+                let total_cost: f64 = self.candidates.iter().map(|it| it.cost).sum();
+                has_capacity
+                    && signal.affects_class(volume.class)
+                    && (volume.cost <= total_cost / 2.0 || has_settled && affected.nth(1).is_none())
+            }
             MoveReason::UnsupportedClass => {
                 !source.supports_class(volume.class) && target.supports_class(volume.class)
             }
@@ -221,6 +260,7 @@ impl Planner<'_> {
             // The source keeps a volume that causes most of its load.
             MoveReason::Surplus => {
                 has_surplus(source.volume_count, target)
+                    && !target.is_quarantined()
                     && source_after >= source_before / 2.0
                     && target_after <= source_after.max(BUSY_UTILIZATION / 2.0)
             }

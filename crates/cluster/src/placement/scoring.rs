@@ -2,7 +2,8 @@
 
 use snapdisk_format::manifest::{Durability, Incarnation};
 
-use crate::load::{Lateness, ServerLoad, VolumeLoad, get_host};
+use crate::load::{ServerLoad, VolumeLoad, get_host};
+use crate::quarantine::Admission;
 
 /// Each new owner reads all of a closed log's indexes from one shard, so their number is bounded.
 pub(crate) const MAX_SUCCESSOR_COUNT: usize = 10;
@@ -21,8 +22,9 @@ pub(crate) struct Target {
     pub log_shard_index: usize,
     /// `None` for a server that does not measure its load. It counts as idle and punctual.
     pub load: Option<ServerLoad>,
-    /// Its usual lateness exceeds the limit of the sample that it belongs to.
+    /// It was slow within the last minute, or its delays exceed those of the sample that it belongs to.
     pub is_slow: bool,
+    pub admission: Admission,
 }
 
 impl Target {
@@ -43,8 +45,9 @@ impl Target {
         self.get_utilization(0.0) >= BUSY_UTILIZATION
     }
 
-    pub fn get_sustained_lateness(&self) -> Lateness {
-        self.load.unwrap_or_default().sustained_lateness
+    /// Reports whether it was slow, and has not yet proven that it can serve more volumes.
+    pub fn is_quarantined(&self) -> bool {
+        matches!(self.admission, Admission::UpTo(count) if self.volume_count >= count)
     }
 
     pub fn add_volume(&mut self, cost: f64) {
@@ -83,6 +86,7 @@ impl Affinity {
 pub(crate) struct Score {
     lacks_class: bool,
     is_slow: bool,
+    is_quarantined: bool,
     is_busy: bool,
     discounted_volume_count: i64,
 }
@@ -95,6 +99,7 @@ pub(crate) fn score_target(target: &Target, class: Durability, volume: &VolumeLo
     Score {
         lacks_class: !target.supports_class(class),
         is_slow: target.is_slow,
+        is_quarantined: target.is_quarantined(),
         is_busy: target.is_busy(),
         discounted_volume_count: target.volume_count as i64 - discount as i64,
     }
@@ -151,8 +156,8 @@ pub(super) mod tests {
     pub fn create_target(log: u64, volume_count: u64, has_replica_disk: bool) -> Target {
         let name = format!("server-{log}");
         let server = Incarnation { log: LogId(log), address: name.clone(), name };
-        let (log_shard_index, load, is_slow) = (0, None, false);
-        Target { server, volume_count, has_replica_disk, log_shard_index, load, is_slow }
+        let (log_shard_index, load, is_slow, admission) = (0, None, false, Admission::Unlimited);
+        Target { server, volume_count, has_replica_disk, log_shard_index, load, is_slow, admission }
     }
 
     /// Returns the successors' logs for 20 volumes. The candidates have the logs 0 to 12.

@@ -4,6 +4,7 @@ mod attachments;
 mod known_issues;
 mod outage_recovery;
 mod rebalancing;
+mod slow_servers;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;

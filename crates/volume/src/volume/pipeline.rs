@@ -23,12 +23,17 @@ const BLOCKS_PER_YIELD: usize = 64;
 
 impl RecordSource for Shared {
     fn take_batches(&self, number: EntryNumber) -> Vec<LogBatch> {
-        self.commit_times.lock().record_dequeue(self.context.runtime.now());
-        self.state.update(|state| state.take_batches(number))
+        let enqueued_at = self.commit_times.lock().record_dequeue(self.context.runtime.now());
+        let batches = self.state.update(|state| state.take_batches(number));
+        self.commit_times.lock().measure_batches(enqueued_at, &batches);
+        batches
     }
 
     fn mark_acknowledged(&self, end: WritePosition) {
-        self.commit_times.lock().record_acknowledgement(self.context.runtime.now());
+        let Context { runtime, counters, .. } = &*self.context;
+        for wait in self.commit_times.lock().record_acknowledgement(runtime.now(), end.sequence) {
+            counters.commit_waits.record_wait(self.class, wait);
+        }
         self.state.update(|state| state.advance_durable(end));
     }
 

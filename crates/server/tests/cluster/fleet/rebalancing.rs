@@ -22,7 +22,7 @@ const VOLUMES_PER_SERVER: usize = 6;
 const SLOW_INDEX: usize = 2;
 const WARM_UP_SECONDS: u64 = 10;
 
-struct RunningLoad {
+pub(super) struct RunningLoad {
     volumes: Vec<(Arc<Target>, Task<()>)>,
     tasks: Vec<Task<super::LatencyMaxima>>,
     timeline: Arc<Mutex<Timeline>>,
@@ -30,7 +30,7 @@ struct RunningLoad {
 
 impl RunningLoad {
     /// `create_load` gets the index of a volume, whose owner has that index modulo the server count.
-    async fn start(
+    pub async fn start(
         cluster: &Cluster,
         volume_count: usize,
         durability: DurabilityClass,
@@ -47,7 +47,7 @@ impl RunningLoad {
     }
 
     /// Waits for the end of the load, and verifies all written data.
-    async fn finish(self, cluster: &Cluster) -> Timeline {
+    pub async fn finish(self, cluster: &Cluster) -> Timeline {
         join_all(self.tasks).await;
         let recorder = Recorder::new(&cluster.runtime);
         let reads = self.volumes.iter().map(|(target, _)| verify_written_data(target, &recorder));
@@ -56,23 +56,23 @@ impl RunningLoad {
     }
 }
 
-fn create_load(commits_per_second: f64, seconds: u64) -> CommitLoad {
+pub(super) fn create_load(commits_per_second: f64, seconds: u64) -> CommitLoad {
     let fleet = create_large_fleet(DurabilityClass::Store);
     Fleet { commits_per_second, reads_per_second: 0.5, ..fleet }.create_load(seconds, 1)
 }
 
-fn list_volume_counts(cluster: &Cluster) -> Vec<usize> {
+pub(super) fn list_volume_counts(cluster: &Cluster) -> Vec<usize> {
     cluster.nodes.iter().map(Node::get_volume_count).collect()
 }
 
-fn compute_p99_ms(timeline: &Timeline, unix_seconds: Range<u64>) -> f64 {
+pub(super) fn compute_p99_ms(timeline: &Timeline, unix_seconds: Range<u64>) -> f64 {
     let mut latencies = Latencies::default();
     timeline.range(unix_seconds).for_each(|(_, sample)| latencies.merge(sample));
     latencies.get_percentile_ms(99.0)
 }
 
 /// For `seconds`, alternates between running `node` for `get_run_duration()` and stopping it.
-async fn stall_node(
+pub(super) async fn stall_node(
     cluster: &Cluster,
     node: &Node,
     stop_duration: Duration,
