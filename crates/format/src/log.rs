@@ -5,6 +5,7 @@
 //! cover their offsets.
 
 mod gateway_position;
+mod packed_record;
 pub mod peer_set;
 pub mod replication;
 
@@ -16,6 +17,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use self::packed_record::PackedBatchRecord;
 use self::peer_set::{FenceStatus, PeerSet};
 use self::replication::{ReplicaMember, ReplicaSet, Replication, Tail};
 use crate::block::{MAX_STORED_BLOCK_LENGTH, ObjectBuilder, VerifiedBlock};

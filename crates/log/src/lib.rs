@@ -16,6 +16,7 @@ mod quorums;
 pub mod rebuild;
 mod recent_entries;
 mod reclamation;
+mod record_collector;
 pub mod recovery;
 mod renewal;
 pub mod replay;

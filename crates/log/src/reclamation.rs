@@ -11,7 +11,7 @@ use snapdisk_store::Store;
 use crate::cleanup::{compute_cleanup_start, delete_entries};
 use crate::fence::find_unfenced_set;
 use crate::rebuild::{read_or_rebuild_closed_state, read_or_rebuild_log_state};
-use crate::recovery::{MAX_CONCURRENT_READS, read_closed_log};
+use crate::recovery::{MAX_CONCURRENT_READS, list_logged_volumes};
 use crate::state::swap_phase;
 
 /// Deletes the entries and all tails of a closed log, unless volumes still need the log. Returns
@@ -24,7 +24,7 @@ pub async fn reclaim_log(
     let mut state = read_or_rebuild_closed_state(runtime, store, log).await?;
     while state.phase != LogPhase::Reclaimed {
         let is_unfenced = find_unfenced_set(store, log, &state).await?.is_some();
-        let dependents = match read_closed_log(store, log, &state).await?.list_volumes() {
+        let dependents = match list_logged_volumes(store, log, &state).await? {
             // A reclaimed log counts as fenced, and a marked volume need not have a record.
             _ if is_unfenced => {
                 runtime.mark_coverage("unfenced_log_scanned");

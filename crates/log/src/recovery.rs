@@ -9,7 +9,7 @@ use futures::future::{BoxFuture, Shared, try_join};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use snapdisk_format::log::{
-    BatchRecord, EntryMetadata, EntrySummary, LogPhase, LogState, SEAL_LENGTH,
+    EntryMetadata, EntrySummary, LogPhase, LogState, PackedBatchRecord, SEAL_LENGTH,
 };
 use snapdisk_format::{
     DecodeError, EntryNumber, Epoch, Feature, LogId, ObjectId, VolumeId, WriteSequence, keys,
@@ -17,8 +17,10 @@ use snapdisk_format::{
 use snapdisk_records::ObjectError;
 use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_store::{CompleteListing, ListedObject, Store};
+use tokio::sync::Semaphore;
 
 use crate::entry_copy::{has_seal, restore_entry};
+use crate::record_collector::{RecordCollector, RecordSelection, VolumeRecords};
 use crate::state::{create_rebuilt_state_error, read_log_state};
 
 pub(crate) const MAX_CONCURRENT_READS: usize = 64;
@@ -28,13 +30,14 @@ const LIST_PAGE_LENGTH: u64 = 1000;
 /// volume reads them, all from one shard, so they have little margin: see `journal/fleet.md`.
 const METADATA_READ_BYTES: u64 = 8 << 10;
 const INDEX_READ_BYTES: u64 = 64 << 10;
+/// Limits the concurrent reads of metadata that exceeds those lengths.
+const MAX_IN_FLIGHT_METADATA_BYTES: u32 = 16 << 20;
 /// The volumes of a dead server are acquired within about this long of each other.
 const CACHE_RETENTION: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct ClosedLog {
-    /// The records of each volume, in log order.
-    batches: BTreeMap<VolumeId, Vec<BatchRecord>>,
+    volumes: BTreeMap<VolumeId, VolumeRecords>,
     damage: Option<Damage>,
     /// Separate, since a record of the tail can be older than one of a damaged entry.
     tail_damage: Option<Damage>,
@@ -51,13 +54,20 @@ struct Damage {
 }
 
 impl ClosedLog {
-    /// Returns the readable records of `volume` in `epoch`.
+    /// Returns the readable records of `volume` in `epoch`. Those up to
+    /// [`Self::get_covered_sequence`] may be omitted.
     pub fn iterate_batches(
         &self,
         volume: VolumeId,
         epoch: Epoch,
-    ) -> impl Iterator<Item = &BatchRecord> {
-        self.batches.get(&volume).into_iter().flatten().filter(move |batch| batch.epoch == epoch)
+    ) -> impl Iterator<Item = &PackedBatchRecord> {
+        let records = self.volumes.get(&volume).into_iter().flat_map(|volume| &volume.records);
+        records.map(|(_, record)| record).filter(move |record| record.epoch == epoch)
+    }
+
+    /// Returns a write that the manifest of `volume` covered during the read of this log.
+    pub fn get_covered_sequence(&self, volume: VolumeId) -> WriteSequence {
+        self.volumes.get(&volume).map(|volume| volume.covered_sequence).unwrap_or_default()
     }
 
     /// Reports whether no damage can hide the last record of `volume` in `epoch`, whose readable
@@ -75,11 +85,6 @@ impl ClosedLog {
         errors.min_by_key(|error| !error.is_unproven_damage()).cloned()
     }
 
-    /// Returns the volumes that have a record, or `None` if damage may hide some.
-    pub fn list_volumes(&self) -> Option<Vec<VolumeId>> {
-        self.is_intact().then(|| self.batches.keys().copied().collect())
-    }
-
     /// Reports whether an operator has accepted the loss of the log's last records.
     pub fn is_lossy(&self) -> bool {
         self.is_lossy
@@ -93,29 +98,32 @@ impl ClosedLog {
         self.damage.iter().chain(&self.tail_damage)
     }
 
+    /// `errors` has the unreadable entries whose volumes are unknown, in log order.
+    fn new(collector: RecordCollector, errors: Vec<(EntryNumber, ObjectError)>) -> Self {
+        let mut log = Self { volumes: collector.finish(), ..Self::default() };
+        for (number, error) in errors {
+            log.append_damage(number, error);
+        }
+        log
+    }
+
     fn append_tail(&mut self, tail: Self) {
-        for (volume, batches) in tail.batches {
-            self.batches.entry(volume).or_default().extend(batches);
+        for (id, tail_records) in tail.volumes {
+            let volume = self.volumes.entry(id).or_default();
+            volume.covered_sequence = volume.covered_sequence.max(tail_records.covered_sequence);
+            volume.records.extend(tail_records.records);
         }
         self.tail_damage = tail.damage;
     }
 
-    fn append_entry(&mut self, entry: Result<Vec<BatchRecord>, ObjectError>) {
-        match entry {
-            Ok(batches) => {
-                for batch in batches {
-                    if let Some(damage) = &mut self.damage {
-                        damage.later_writers.insert((batch.volume, batch.epoch));
-                    }
-                    self.batches.entry(batch.volume).or_default().push(batch);
-                }
-            }
-            Err(error) => {
-                let earlier_error = self.damage.take().map(|damage| damage.error);
-                let error = earlier_error.filter(ObjectError::is_unproven_damage).unwrap_or(error);
-                self.damage = Some(Damage { error, later_writers: BTreeSet::new() });
-            }
-        }
+    fn append_damage(&mut self, number: EntryNumber, error: ObjectError) {
+        let earlier_error = self.damage.take().map(|damage| damage.error);
+        let error = earlier_error.filter(ObjectError::is_unproven_damage).unwrap_or(error);
+        let later_writers = self.volumes.iter().flat_map(|(&id, volume)| {
+            let later_entries = volume.last_entries.iter().filter(move |(_, last)| **last > number);
+            later_entries.map(move |(&epoch, _)| (id, epoch))
+        });
+        self.damage = Some(Damage { error, later_writers: later_writers.collect() });
     }
 }
 
@@ -203,6 +211,25 @@ pub async fn read_closed_log(
     log: LogId,
     state: &LogState,
 ) -> Result<ClosedLog, ObjectError> {
+    read_selected_records(store, log, state, RecordSelection::Uncovered).await
+}
+
+/// Returns the volumes that have a record in the closed `log`, or `None` if damage may hide some.
+pub(crate) async fn list_logged_volumes(
+    store: &Store,
+    log: LogId,
+    state: &LogState,
+) -> Result<Option<Vec<VolumeId>>, ObjectError> {
+    let closed_log = read_selected_records(store, log, state, RecordSelection::VolumeIds).await?;
+    Ok(closed_log.is_intact().then(|| closed_log.volumes.into_keys().collect()))
+}
+
+async fn read_selected_records(
+    store: &Store,
+    log: LogId,
+    state: &LogState,
+    selection: RecordSelection,
+) -> Result<ClosedLog, ObjectError> {
     // A volume whose records are all lost does not keep the log from being reclaimed.
     let is_lossy = state.get_tail().is_some_and(|tail| tail.is_lossy);
     let reclaimed_log = ClosedLog { is_lossy, ..ClosedLog::default() };
@@ -217,13 +244,13 @@ pub async fn read_closed_log(
     };
     let read_log_entries = async {
         match state.is_rebuilt {
-            true => read_remaining_records(store, log, end).await,
-            false => read_records(store, log, state, end).await,
+            true => read_remaining_records(store, log, end, selection).await,
+            false => read_records(store, log, state, end, selection).await,
         }
     };
     let tail_sizes =
         state.get_tail().filter(|_| !state.is_rebuilt).map(|tail| tail.iterate_entries().collect());
-    let read_tail = read_entries(store, log, tail_sizes.unwrap_or_default());
+    let read_tail = read_entries(store, log, tail_sizes.unwrap_or_default(), selection);
     let (mut records, mut tail) = try_join(read_log_entries, read_tail).await?;
     if let Some(summary) = state.get_tail().and_then(|tail| tail.summary.clone()) {
         records.summarized_damage.extend(tail.damage.take().map(|damage| (damage.error, summary)));
@@ -241,16 +268,17 @@ async fn read_remaining_records(
     store: &Store,
     log: LogId,
     end: EntryNumber,
+    selection: RecordSelection,
 ) -> Result<ClosedLog, ObjectError> {
     Box::pin(restore_damaged_entries(store, log)).await?;
     let mut entry_sizes = list_pages(store, log, EntryNumber(0)..EntryNumber::MAX).await?;
     entry_sizes.retain(|number, _| !(end..EntryNumber::MIN_TAIL).contains(number));
-    let mut closed_log = read_entries(store, log, entry_sizes).await?;
+    let mut closed_log = read_entries(store, log, entry_sizes, selection).await?;
     // An abandoned tail can have a gap that another one fills.
-    for batches in closed_log.batches.values_mut() {
-        batches.sort_by_key(|batch| (batch.epoch, batch.previous_sequence));
+    for volume in closed_log.volumes.values_mut() {
+        volume.records.sort_by_key(|(_, batch)| (batch.epoch, batch.previous_sequence));
     }
-    closed_log.append_entry(Err(create_rebuilt_state_error(log)));
+    closed_log.append_damage(EntryNumber::MAX, create_rebuilt_state_error(log));
     Ok(closed_log)
 }
 
@@ -283,17 +311,21 @@ async fn read_entries(
     store: &Store,
     log: LogId,
     entry_sizes: BTreeMap<EntryNumber, u64>,
+    selection: RecordSelection,
 ) -> Result<ClosedLog, ObjectError> {
-    let read_entry = |(number, size)| read_entry_metadata(store, log, number, size, false);
+    let read_entry = |(number, size)| {
+        read_entry_metadata(store, log, number, size, false).map(move |result| (number, result))
+    };
     let mut reads = stream::iter(entry_sizes).map(read_entry).buffered(MAX_CONCURRENT_READS);
-    let mut closed_log = ClosedLog::default();
-    while let Some(result) = reads.next().await {
+    let (mut collector, mut errors) = (RecordCollector::new(store, selection), Vec::new());
+    while let Some((number, result)) = collector.await_next_entry(&mut reads).await {
         match result {
-            Err(error) if !error.is_damage() => return Err(error),
-            result => closed_log.append_entry(result.map(|metadata| metadata.batches)),
+            Ok(metadata) => collector.insert_entry(number, metadata.batches),
+            Err(error) if error.is_damage() => errors.push((number, error)),
+            Err(error) => return Err(error),
         }
     }
-    Ok(closed_log)
+    Ok(ClosedLog::new(collector, errors))
 }
 
 async fn read_records(
@@ -301,6 +333,7 @@ async fn read_records(
     log: LogId,
     state: &LogState,
     end: EntryNumber,
+    selection: RecordSelection,
 ) -> Result<ClosedLog, ObjectError> {
     let numbers = state.trim_point..end;
     if numbers.is_empty() {
@@ -309,19 +342,22 @@ async fn read_records(
     let ranges = state.list_untrimmed_ranges(end);
     let entry_sizes = list_entry_ranges(store, log, &ranges).await?;
     let has_index = |number: EntryNumber| number.0.is_multiple_of(state.index_interval);
+    let budget = &Semaphore::new(MAX_IN_FLIGHT_METADATA_BYTES as usize);
     let read_entry = |number: EntryNumber| {
         let size = entry_sizes.get(&number).copied();
         async move {
             let result = match size {
                 Some(size) => {
-                    read_entry_metadata(store, log, number, size, has_index(number)).await
+                    read_budgeted_metadata(store, log, number, size, has_index(number), budget)
+                        .await
                 }
                 None => Err(ObjectError::Missing { key: keys::get_log_entry_key(log, number) }),
             };
             (number, result)
         }
     };
-    let mut records = BTreeMap::new();
+    let mut collector = RecordCollector::new(store, selection);
+    let (mut collected_numbers, mut errors) = (BTreeSet::new(), BTreeMap::new());
     let mut summaries = state.summaries.clone();
     // The first round reads the indexes, and the last entries, which none is likely to list. It
     // ignores failures: the second round needs such an entry only if no index has listed it.
@@ -334,17 +370,22 @@ async fn read_records(
         .collect();
     let mut reads =
         stream::iter(first_round).map(read_entry).buffer_unordered(2 * MAX_CONCURRENT_READS);
-    while let Some((number, result)) = reads.next().await {
+    while let Some((number, result)) = collector.await_next_entry(&mut reads).await {
         if let Ok(metadata) = result {
             summaries.extend(metadata.summaries);
-            let entries = metadata.index.into_iter().chain([(number, metadata.batches)]);
-            records.extend(entries.map(|(number, batches)| (number, Ok(batches))));
+            for (number, batches) in metadata.index.into_iter().chain([(number, metadata.batches)])
+            {
+                if number < end && !state.is_trimmed(number) && collected_numbers.insert(number) {
+                    collector.insert_entry(number, batches);
+                }
+            }
         }
     }
-    let second_round: Vec<_> =
-        (ranges.iter().flat_map(|range| range.start.iterate_until(range.end)))
-            .filter(|number| !records.contains_key(number) || !entry_sizes.contains_key(number))
-            .collect();
+    let second_round: Vec<_> = (ranges
+        .iter()
+        .flat_map(|range| range.start.iterate_until(range.end)))
+    .filter(|number| !collected_numbers.contains(number) || !entry_sizes.contains_key(number))
+    .collect();
     let read_or_restore_entry = |number| async move {
         match read_entry(number).await {
             (_, Err(error)) if error.is_damage() => {
@@ -356,25 +397,27 @@ async fn read_records(
     let mut reads = stream::iter(second_round)
         .map(read_or_restore_entry)
         .buffer_unordered(MAX_CONCURRENT_READS);
-    while let Some((number, result)) = reads.next().await {
+    while let Some((number, result)) = collector.await_next_entry(&mut reads).await {
         if let Err(error @ (ObjectError::NewerFormat { .. } | ObjectError::Store(_))) = result {
             return Err(error);
         }
         summaries.extend(result.iter().flat_map(|metadata| metadata.summaries.clone()));
-        records.entry(number).or_insert(result.map(|metadata| metadata.batches));
-    }
-
-    let mut closed_log = ClosedLog::default();
-    let mut summaries = BTreeMap::from_iter(summaries.into_iter().map(|it| (it.number, it)));
-    for (number, entry) in
-        records.into_iter().filter(|&(number, _)| number < end && !state.is_trimmed(number))
-    {
-        match (entry, summaries.remove(&number)) {
-            (Err(error), Some(summary)) => closed_log.summarized_damage.push((error, summary)),
-            (entry, _) => closed_log.append_entry(entry),
+        match result {
+            _ if collected_numbers.contains(&number) => {}
+            Ok(metadata) => collector.insert_entry(number, metadata.batches),
+            Err(error) => drop(errors.insert(number, error)),
         }
     }
-    Ok(closed_log)
+
+    let mut summaries = BTreeMap::from_iter(summaries.into_iter().map(|it| (it.number, it)));
+    let (mut summarized_damage, mut unsummarized_errors) = (Vec::new(), Vec::new());
+    for (number, error) in errors {
+        match summaries.remove(&number) {
+            Some(summary) => summarized_damage.push((error, summary)),
+            None => unsummarized_errors.push((number, error)),
+        }
+    }
+    Ok(ClosedLog { summarized_damage, ..ClosedLog::new(collector, unsummarized_errors) })
 }
 
 /// Returns the size of each entry and seal from `start` on, excluding tails.
@@ -451,6 +494,19 @@ pub async fn read_entry_metadata(
     size_bytes: u64,
     has_index: bool,
 ) -> Result<EntryMetadata, ObjectError> {
+    let budget = Semaphore::new(MAX_IN_FLIGHT_METADATA_BYTES as usize);
+    read_budgeted_metadata(store, log, number, size_bytes, has_index, &budget).await
+}
+
+/// Like [`read_entry_metadata`]. A read of the stated length holds a permit of `budget` for each byte.
+async fn read_budgeted_metadata(
+    store: &Store,
+    log: LogId,
+    number: EntryNumber,
+    size_bytes: u64,
+    has_index: bool,
+    budget: &Semaphore,
+) -> Result<EntryMetadata, ObjectError> {
     let key = &keys::get_log_entry_key(log, number);
     let read_suffix = |length: u64| async move {
         let range = size_bytes.saturating_sub(length)..size_bytes.max(1);
@@ -467,7 +523,10 @@ pub async fn read_entry_metadata(
         cause: DecodeError::Truncated { expected_length, .. }, ..
     }) = result
     {
-        result = read_suffix(expected_length as u64).await;
+        let length = expected_length as u64;
+        let charged_bytes = length.min(size_bytes).min(MAX_IN_FLIGHT_METADATA_BYTES.into());
+        let _permit = budget.acquire_many(charged_bytes as u32).await;
+        result = read_suffix(length).await;
     }
     match result {
         Err(ObjectError::Corrupt { .. }) => {

@@ -63,6 +63,9 @@ pub async fn read_replay(
             }
             result => result?,
         };
+        if log.get_covered_sequence(volume) > covered_sequence {
+            return Err(ObjectError::Superseded { key: keys::get_manifest_key(volume) });
+        }
         let mut has_gap = false;
         for batch in log.iterate_batches(volume, source.epoch) {
             if batch.last_sequence <= sequence || known_end == Some(sequence) {
@@ -73,7 +76,7 @@ pub async fn read_replay(
                 break;
             }
             sequence = batch.last_sequence;
-            batches.push(batch.clone());
+            batches.push(batch.unpack_record(volume));
         }
         let is_complete = match known_end {
             Some(end) => end == sequence,

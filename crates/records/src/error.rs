@@ -26,6 +26,8 @@ pub enum ObjectError {
     InvalidCommit { key: String, cause: InvariantViolation },
     #[error("the store has not served object {key} within {timeout:?}")]
     TimedOut { key: String, timeout: std::time::Duration },
+    #[error("object {key} has been replaced since it was read")]
+    Superseded { key: String },
     #[error(transparent)]
     Store(#[from] StoreError),
 }
@@ -58,6 +60,7 @@ impl From<ObjectError> for CatalogError {
             ObjectError::InvalidCommit { .. } => Self::Internal(error.to_string()),
             ObjectError::RepeatedRequest { .. }
             | ObjectError::TimedOut { .. }
+            | ObjectError::Superseded { .. }
             | ObjectError::Store(_) => Self::Unavailable(error.to_string()),
         }
     }

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use snapdisk_emulator::FaultConfig;
-use snapdisk_log::recovery::ClosedLogCache;
 use snapdisk_nbd::Client;
 use snapdisk_server::{MemoryOptions, ServerConfig};
 use snapdisk_store::Operation;
@@ -93,34 +92,5 @@ fn bulk_write_does_not_congest_a_slow_link() {
         commit_mebibytes(&client, WRITTEN_MIB).await;
         let sent_bytes = cluster.nodes[0].requests.get_counts(Operation::Put).byte_count;
         assert!(sent_bytes < 2 * WRITTEN_MIB * MIB, "the uploads timed out and were sent again");
-    });
-}
-
-/// A successor keeps the log in memory as [`ClosedLogCache`] returns it.
-#[test]
-#[should_panic(expected = "the takeover holds records that a checkpoint covers")]
-fn takeover_holds_no_record_that_a_checkpoint_covers() {
-    run_cluster(2, async |cluster| {
-        let clients = cluster.connect_new_volumes(0, 2).await;
-        let faults = FaultConfig {
-            key_substring: format!("{}/segments/", cluster.read_manifest("v1").await.id),
-            is_unavailable: true,
-            ..Default::default()
-        };
-        cluster.nodes.iter().for_each(|node| node.set_store_faults(faults.clone()));
-        for value in 1..=100 {
-            for client in &clients {
-                client.write(0, create_block(value)).await.unwrap();
-                client.flush().await.unwrap();
-            }
-        }
-        create_snapshot(cluster, 0, "v0").await.unwrap();
-        let manifest = cluster.read_manifest("v0").await;
-        cluster.kill_node(0);
-        cluster.wait_until(async || cluster.nodes[1].get_volume_count() == 2).await;
-        let cache = ClosedLogCache::new(cluster.runtime.clone(), cluster.store.clone());
-        let log = cache.read_log(manifest.get_owner_log().unwrap()).await.unwrap();
-        let record_count = log.iterate_batches(manifest.id, manifest.epoch).count();
-        assert!(record_count == 0, "the takeover holds records that a checkpoint covers");
     });
 }
