@@ -29,7 +29,7 @@ const FAILING_VOLUME: VolumeId = VolumeId(0);
 /// Each entry has one write of each volume.
 fn create_batches(number: EntryNumber) -> Vec<BatchRecord> {
     let create_batch = |index: u64| BatchRecord {
-        volume: VolumeId(index.into()),
+        volume: VolumeId(index),
         epoch: Epoch(0),
         previous_sequence: WriteSequence(number.0),
         last_sequence: WriteSequence(number.0 + 1),
@@ -74,7 +74,7 @@ async fn write_closed_log(store: &Store) {
         replication: None,
     };
     swap_record(store, &keys::get_log_state_key(LOG), None, state).await.unwrap();
-    for id in (0..VOLUME_COUNT).map(|index| VolumeId(index.into())) {
+    for id in (0..VOLUME_COUNT).map(VolumeId) {
         let manifest = create_manifest(id, if id == FAILING_VOLUME { 0 } else { COVERED_COUNT });
         swap_record(store, &keys::get_manifest_key(id), None, manifest).await.unwrap();
     }
@@ -122,7 +122,7 @@ fn takeover_holds_no_record_that_a_checkpoint_covers() {
     run_test(async |_, store, cache| {
         let log = cache.read_log(LOG).await.unwrap();
         for index in 0..VOLUME_COUNT {
-            let id = VolumeId(index.into());
+            let id = VolumeId(index);
             let covered_count = if id == FAILING_VOLUME { 0 } else { COVERED_COUNT };
             let record_count = log.iterate_batches(id, Epoch(0)).count() as u64;
             assert_eq!(record_count, ENTRY_COUNT - covered_count, "volume {id}");
