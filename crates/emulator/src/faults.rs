@@ -98,7 +98,7 @@ impl StoreBackend for FaultyStore {
         if range.is_none() {
             object.bytes = self.injector.draw_body(key, object.bytes);
         }
-        self.injector.transfer_bytes(object.bytes.len() as u64).await;
+        self.injector.transfer_body(object.bytes.len() as u64).await;
         Ok(object)
     }
 
@@ -108,7 +108,7 @@ impl StoreBackend for FaultyStore {
         bytes: Bytes,
         condition: PutCondition,
     ) -> Result<ETag, RequestError> {
-        self.injector.transfer_bytes(bytes.len() as u64).await;
+        self.injector.transfer_body(bytes.len() as u64).await;
         self.send_put(key, bytes, condition).await
     }
 
@@ -121,7 +121,7 @@ impl StoreBackend for FaultyStore {
     ) -> Result<ETag, RequestError> {
         let mut chunks = pacer.stream_body(bytes.clone());
         while let Some(chunk) = chunks.next().await {
-            self.injector.transfer_bytes(chunk.len() as u64).await;
+            self.injector.transfer_body(chunk.len() as u64).await;
         }
         self.send_put(key, bytes, condition).await
     }
@@ -146,7 +146,7 @@ impl StoreBackend for FaultyStore {
         if !page.objects.is_empty() && self.injector.draw_empty_listing(prefix) {
             return Ok(ListPage::default());
         }
-        self.injector.transfer_bytes(page.objects.len() as u64 * LISTED_OBJECT_BYTES).await;
+        self.injector.transfer_body(page.objects.len() as u64 * LISTED_OBJECT_BYTES).await;
         Ok(page)
     }
 

@@ -153,7 +153,8 @@ impl RequestError {
 }
 
 /// A strongly consistent object store. Implementations never retry. A request whose future is
-/// dropped may still take effect.
+/// dropped may still take effect. One whose bodies take time reports them to
+/// [`crate::TransferProgress::get_current`].
 #[async_trait]
 pub trait StoreBackend: Send + Sync + 'static {
     /// Reads an object. A `range` that extends past the end returns the bytes that exist.

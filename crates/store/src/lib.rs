@@ -8,6 +8,7 @@ mod health;
 mod hedging;
 mod listing;
 mod pacing;
+mod progress;
 mod reliable;
 mod request_class;
 #[cfg(feature = "s3")]
@@ -27,6 +28,7 @@ pub use date_observer::{DateObserver, MAX_DATE_LAG};
 pub use health::Outage;
 pub use listing::{CompleteListing, UnverifiedListing};
 pub use pacing::{PacingPolicy, UploadPacer};
+pub use progress::TransferProgress;
 pub use reliable::{DamageEvidence, DecodedObject, PutOutcome, Store, StoreConfig, StoreError};
 #[cfg(feature = "s3")]
 pub use s3::{

@@ -20,7 +20,7 @@ use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{Either, ready, select};
+use futures::future::{Either, pending, ready, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -36,8 +36,9 @@ use crate::entry_latency::EntryLatency;
 use crate::health::{Health, Outage};
 use crate::hedging::LatencyTracker;
 use crate::pacing::{PacingPolicy, UploadPacer};
+use crate::progress::{TransferProgress, run_until_stalled};
 use crate::request_class::RequestClass;
-use crate::scheduler::{Attempt, Priority, ShardScheduler};
+use crate::scheduler::{Attempt, Priority, ShardScheduler, TransferPermit};
 use crate::{ETag, Object, Operation, PutCondition, RequestError, StoreBackend};
 
 const MAX_KEYS_PER_DELETE: usize = 1000;
@@ -46,7 +47,8 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 const MAX_THROTTLED_BACKOFF: Duration = Duration::from_secs(2);
 /// All later commits of a log wait for its oldest entry, so that is retried sooner when throttled.
 const MAX_THROTTLED_COMMIT_BACKOFF: Duration = Duration::from_millis(80);
-/// The slowest transfer that is not treated as a hang.
+/// The timeout of a request grows with its size at this rate. Except for a lease or a commit, it
+/// counts from the last step of the body's [`TransferProgress`].
 const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
 /// An attempt that takes this fraction of its timeout is a sign of congestion. With the defaults,
 /// that is 500 ms for a small request, and a lease survives renewals that take 750 ms.
@@ -140,6 +142,14 @@ struct Request<'a> {
     is_part_of_write: bool,
     /// Replaces the estimate for a request whose latency says nothing about that of others.
     fixed_hedge_delay: Option<Duration>,
+}
+
+/// The body of an attempt's first copy. That of a hedge is not tracked, since each replacement of a
+/// request that hangs would postpone the attempt's timeout.
+#[derive(Clone, Copy)]
+struct FirstCopy<'a> {
+    transfer: Option<&'a TransferPermit<'a>>,
+    progress: Option<&'a TransferProgress>,
 }
 
 impl<'a> Request<'a> {
@@ -498,33 +508,57 @@ impl Store {
         let send = || self.0.backend.put(key, bytes.clone(), condition.clone());
         let (class, size_bytes) = (RequestClass::classify_put(key), bytes.len() as u64);
         let request = Request::new(class, key, size_bytes);
+        let (runtime, shard) = (&self.0.runtime, self.get_shard(key));
         // A paced body is sent without a permit, so a congested shard gets none.
-        let is_congested = || self.get_shard(key).is_congested_for(self.get_priority(class));
-        let policy = self.1.pacing_policy.as_ref().filter(|_| !is_congested());
-        let start_pacer = |policy| UploadPacer::start(&self.0.runtime, policy, bytes.len());
-        let Some((policy, pacer)) = policy.zip(policy.and_then(start_pacer)) else {
-            return self.send_with_retries(request, send).await;
+        let is_congested = || shard.is_congested_for(self.get_priority(class));
+        let policy =
+            self.1.pacing_policy.as_ref().filter(|it| !is_congested() && !(it.is_awaited)());
+        let mut transfer = match policy {
+            Some(_) => {
+                shard.admit_transfer(self.get_priority(class), Operation::Put, size_bytes).await
+            }
+            None => None,
         };
-        self.0.runtime.mark_coverage("store_upload_paced");
+        let start_pacer = |policy| UploadPacer::start(runtime, policy, bytes.len());
+        let Some((policy, pacer)) = policy.zip(policy.and_then(start_pacer)) else {
+            return self.send_attempts(request, transfer, send).await;
+        };
+        runtime.mark_coverage("store_upload_paced");
         let paced = self.0.backend.put_paced(key, bytes.clone(), condition.clone(), pacer.clone());
+        let progress = transfer.as_ref().map(|transfer| transfer.progress.clone());
+        let (paced, start) =
+            (TransferProgress::track_request(progress, paced).boxed(), runtime.now());
         // Timeouts and hedges count from the end of the pacing.
         let (first_attempt, is_sent) = match select(paced, pin!(pacer.wait_for_fraction(1.0))).await
         {
             Either::Left((result, _)) => (ready(result).boxed(), true),
             Either::Right((is_sent, paced)) => (paced, is_sent),
         };
+        if let Some(transfer) = &mut transfer {
+            transfer.paced_duration = runtime.now() - start;
+        }
         let first_attempt = Mutex::new(Some(first_attempt));
         let fixed_hedge_delay = Some(match is_sent {
             true => policy.max_duration * PACED_HEDGE_DELAY_FACTOR,
             false => self.0.latencies[class as usize].lock().get_hedge_delay(size_bytes),
         });
         let send = || first_attempt.lock().take().unwrap_or_else(send);
-        self.send_with_retries(Request { fixed_hedge_delay, ..request }, send).await
+        self.send_attempts(Request { fixed_hedge_delay, ..request }, transfer, send).await
     }
 
-    async fn send_with_retries<T, F: Future<Output = Result<T, RequestError>>>(
+    fn send_with_retries<T, F: Future<Output = Result<T, RequestError>>>(
         &self,
         request: Request<'_>,
+        send: impl Fn() -> F,
+    ) -> impl Future<Output = Result<T, RequestError>> {
+        self.send_attempts(request, None, send)
+    }
+
+    /// `first_transfer` is the permit of a first attempt that is already admitted.
+    async fn send_attempts<T, F: Future<Output = Result<T, RequestError>>>(
+        &self,
+        request: Request<'_>,
+        mut first_transfer: Option<TransferPermit<'_>>,
         send: impl Fn() -> F,
     ) -> Result<T, RequestError> {
         let Shared { runtime, config, shards, health, backend, .. } = &*self.0;
@@ -546,9 +580,23 @@ impl Store {
             if needs_breaker {
                 shard.wait_for_retry(priority, operation, size_bytes).await;
             }
+            let transfer = match first_transfer.take() {
+                None => shard.admit_transfer(priority, operation, size_bytes).await,
+                transfer => transfer,
+            };
+            // A whole object may be large too.
+            let progress =
+                transfer.as_ref().map(|transfer| transfer.progress.clone()).or_else(|| {
+                    (operation == Operation::Get && size_bytes == 0)
+                        .then(|| TransferProgress::new(runtime.clone(), 0))
+                });
             let start = runtime.now();
-            let copies = self.send_with_hedges(request, priority, base_timeout, &send);
-            let result = runtime.timeout(timeout, copies).await;
+            let first_copy = FirstCopy { transfer: transfer.as_ref(), progress: progress.as_ref() };
+            let copies = self.send_with_hedges(request, priority, base_timeout, first_copy, &send);
+            let result = run_until_stalled(runtime, progress.as_ref(), timeout, copies).await;
+            if let Some(transfer) = transfer.filter(|_| !matches!(result, Ok(Err(_)))) {
+                transfer.record_throughput(result.is_err());
+            }
             let result = result.unwrap_or_else(|timeout| {
                 Err(timeout.into()).inspect_err(|error| backend.record_timeout(operation, error))
             });
@@ -629,12 +677,13 @@ impl Store {
     /// The first copy runs until the caller's timeout, which grows so that a slow store makes
     /// progress. Hedges are replaced every `hedge_timeout`, with or without credit, so that the end
     /// of an outage that drops requests is noticed within that time. A congested shard gets no
-    /// others, since they would only lengthen its queue.
+    /// others, since they would only lengthen its queue. Nor does a body that makes progress.
     async fn send_with_hedges<T, F: Future<Output = Result<T, RequestError>>>(
         &self,
         Request { class, key, size_bytes, operation, fixed_hedge_delay, .. }: Request<'_>,
         priority: Priority,
         hedge_timeout: Duration,
+        first_copy: FirstCopy<'_>,
         send: &impl Fn() -> F,
     ) -> Result<T, RequestError> {
         let (runtime, tracker) = (&self.0.runtime, &self.0.latencies[class as usize]);
@@ -647,7 +696,7 @@ impl Store {
                     .await
                     .unwrap_or_else(|timeout| Err(timeout.into()))
             } else {
-                send().await
+                TransferProgress::track_request(first_copy.progress.cloned(), send()).await
             };
             if get_failure(&result).is_none() && fixed_hedge_delay.is_none() {
                 tracker.lock().record_latency(size_bytes, runtime.now() - start);
@@ -668,10 +717,16 @@ impl Store {
                         return result;
                     }
                 }
-                () = async { runtime.sleep(delay).await }, if can_hedge => {
-                    let is_admitted = match runtime.now() - last_sent_at >= hedge_timeout {
+                _ = run_until_stalled(runtime, first_copy.progress, delay, pending::<()>()), if can_hedge => {
+                    let is_hanging = runtime.now() - last_sent_at >= hedge_timeout
+                        && !first_copy.progress.is_some_and(|it| it.has_advanced_within(hedge_timeout));
+                    let is_admitted = match is_hanging {
                         true => shard.try_admit_retry(priority, operation, size_bytes),
-                        false => !shard.is_congested_for(priority) && tracker.lock().try_take_credit(),
+                        false => {
+                            !shard.is_congested_for(priority)
+                                && first_copy.transfer.is_none_or(TransferPermit::has_capacity_for_hedge)
+                                && tracker.lock().try_take_credit()
+                        }
                     };
                     if is_admitted {
                         runtime.mark_coverage("store_request_hedged");

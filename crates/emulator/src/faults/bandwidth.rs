@@ -27,6 +27,7 @@ impl Link {
         runtime: &Runtime,
         bytes_per_second: NonZeroU64,
         mut size_bytes: u64,
+        record_progress: impl Fn(u64),
     ) {
         let mut retransmission_timeout = RETRANSMISSION_TIMEOUT;
         while size_bytes > 0 {
@@ -35,6 +36,7 @@ impl Link {
             if let Some(end) = self.enqueue(runtime.now(), duration) {
                 runtime.sleep_until(end).await;
                 size_bytes -= window_bytes;
+                record_progress(window_bytes);
                 retransmission_timeout = RETRANSMISSION_TIMEOUT;
             } else {
                 runtime.sleep(retransmission_timeout).await;

@@ -5,7 +5,7 @@ use std::future::pending;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use snapdisk_runtime::Runtime;
-use snapdisk_store::{Operation, RequestError};
+use snapdisk_store::{Operation, RequestError, TransferProgress};
 use tokio::sync::oneshot;
 
 use super::FaultConfig;
@@ -39,16 +39,27 @@ impl FaultInjector {
         self.state.lock().config = config;
     }
 
+    /// Like [`Self::transfer_bytes`], for a body, whose progress the caller may track.
+    pub(crate) async fn transfer_body(&self, size_bytes: u64) {
+        let progress = TransferProgress::get_current();
+        let record_progress = |length| progress.iter().for_each(|it| it.record_bytes(length));
+        record_progress(0);
+        self.transfer_bytes(size_bytes, record_progress).await;
+    }
+
     /// Waits for the time that the bandwidth of the link and of one connection impose on `size_bytes`.
-    pub(crate) async fn transfer_bytes(&self, size_bytes: u64) {
+    async fn transfer_bytes(&self, size_bytes: u64, record_progress: impl Fn(u64)) {
         let (limit, profile) = {
             let config = &self.state.lock().config;
             (config.max_bytes_per_second, config.profile)
         };
         let earliest_end =
             profile.map(|profile| self.runtime.now() + profile.get_transfer_time(size_bytes));
-        if let Some(bytes_per_second) = limit {
-            self.link.transfer(&self.runtime, bytes_per_second, size_bytes).await;
+        match limit {
+            Some(rate) => {
+                self.link.transfer(&self.runtime, rate, size_bytes, record_progress).await
+            }
+            None => record_progress(size_bytes),
         }
         if let Some(end) = earliest_end {
             self.runtime.sleep_until(end).await;
@@ -114,7 +125,7 @@ impl FaultInjector {
         T: Send + 'static,
         F: Future<Output = Result<T, RequestError>> + Send + 'static,
     {
-        self.transfer_bytes(HEADER_BYTES).await;
+        self.transfer_bytes(HEADER_BYTES, drop).await;
         let arrival = self.runtime.now();
         let plan = self.draw_plan(&request);
         let schedule_application = |delay| {

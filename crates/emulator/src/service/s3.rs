@@ -45,7 +45,7 @@ impl Operations {
             async move { backend.get_with_size(&key, range).await }
         });
         let (object, metadata) = response.await.map_err(convert_error)?;
-        self.0.store.injector.transfer_bytes(object.bytes.len() as u64).await;
+        self.0.store.injector.transfer_body(object.bytes.len() as u64).await;
         Ok((object, metadata))
     }
 }

@@ -47,6 +47,7 @@ mod settings;
 mod shard_outage;
 mod shutdown;
 mod single_writer;
+mod slow_link;
 mod snapshot_failover;
 mod sole_writer;
 mod stopped_clocks;

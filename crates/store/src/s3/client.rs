@@ -21,15 +21,16 @@ use tokio::runtime;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::errors::convert_error;
-use super::paced_body::PacedBody;
+use super::paced_body::StreamedBody;
 use super::response_date::ResponseDate;
 use super::staging_policy::{StagedUploadId, StagingPolicy, get_staging_attribute};
 use super::validation::{ContentMd5, check_object};
 use crate::backend::follow_continuation_tokens;
 use crate::request_class::RequestClass;
+use crate::scheduler::MIN_BULK_BYTES;
 use crate::{
     ETag, ListPage, ListRequest, ListResponse, ListedObject, Object, PutCondition, RequestError,
-    StoreBackend, UploadPacer,
+    StoreBackend, TransferProgress, UploadPacer,
 };
 
 /// Limits what a wrong `Content-Length` can allocate.
@@ -133,6 +134,12 @@ impl S3Store {
             None => &client.with_checksum,
         };
         let mut options = PutOptions { extensions, ..mode.into() };
+        let pacer = options.extensions.remove::<UploadPacer>();
+        let progress =
+            TransferProgress::get_current().filter(|_| bytes.len() as u64 >= MIN_BULK_BYTES);
+        if pacer.is_some() || progress.is_some() {
+            options.extensions.insert(StreamedBody { pacer, progress, bytes: bytes.clone() });
+        }
         let staged_id = options.extensions.remove().map(|StagedUploadId(id)| id);
         if staged_id.is_some() || self.should_verify_uploads.load(Ordering::Relaxed) {
             let (attribute, hash) = compute_hash_attribute(&bytes);
@@ -190,9 +197,10 @@ impl S3Store {
         let mut bytes = Vec::with_capacity(length.min(MAX_PREALLOCATED_BYTES) as usize);
         // A chunk is a slice of its connection's read buffer. Copying it at once lets the connection
         // reuse that buffer, and keeps a cached object from retaining it.
-        let mut chunks = response.into_stream();
+        let (mut chunks, progress) = (response.into_stream(), TransferProgress::get_current());
         while let Some(chunk) = chunks.try_next().await.map_err(convert_error)? {
             bytes.extend_from_slice(&chunk);
+            progress.iter().for_each(|progress| progress.record_bytes(chunk.len() as u64));
         }
         if bytes.len() as u64 != length {
             let cause =
@@ -296,7 +304,7 @@ impl StoreBackend for S3Store {
         pacer: UploadPacer,
     ) -> Result<ETag, RequestError> {
         let mut extensions = Extensions::new();
-        extensions.insert(PacedBody { pacer, bytes: bytes.clone() });
+        extensions.insert(pacer);
         self.upload_object(key, bytes, condition, extensions).await
     }
 

@@ -1,4 +1,4 @@
-//! Sends the requests that have a [`PacedBody`], since the library's request body cannot be a stream.
+//! Sends the requests that have a [`StreamedBody`], since the library's request body cannot be a stream.
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{Stream, StreamExt, stream};
 use object_store::client::{
     DnsResolver, HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
     HttpService, ReqwestConnector,
@@ -16,17 +16,36 @@ use object_store::{ClientConfigKey, ClientOptions};
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use tokio::sync::OnceCell;
 
-use crate::UploadPacer;
+use crate::{TransferProgress, UploadPacer};
 
 /// A firewall can drop all pooled connections silently, and each one then costs an attempt's timeout.
 /// This ends them within two attempts.
 pub(super) const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 
+/// The connection takes a body that is not paced in parts of this length.
+const CHUNK_BYTES: usize = 128 << 10;
+
 /// An extension of a request whose body is `bytes`.
 #[derive(Clone)]
-pub(super) struct PacedBody {
-    pub pacer: UploadPacer,
+pub(super) struct StreamedBody {
+    pub pacer: Option<UploadPacer>,
+    pub progress: Option<TransferProgress>,
     pub bytes: Bytes,
+}
+
+impl StreamedBody {
+    fn stream_chunks(self) -> impl Stream<Item = Bytes> {
+        let Self { pacer, progress, bytes } = self;
+        let chunks = match pacer {
+            Some(pacer) => pacer.stream_body(bytes),
+            None => stream::iter((0..bytes.len()).step_by(CHUNK_BYTES))
+                .map(move |offset| bytes.slice(offset..bytes.len().min(offset + CHUNK_BYTES)))
+                .boxed(),
+        };
+        chunks.inspect(move |chunk| {
+            progress.iter().for_each(|progress| progress.record_bytes(chunk.len() as u64));
+        })
+    }
 }
 
 #[derive(Debug)]
@@ -82,12 +101,12 @@ fn create_error(cause: impl std::error::Error + Send + Sync + 'static) -> HttpEr
 #[async_trait]
 impl HttpService for PacingService {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let Some(PacedBody { pacer, bytes }) = request.extensions_mut().remove() else {
+        let Some(body) = request.extensions_mut().remove::<StreamedBody>() else {
             return self.unpaced_client.execute(request).await;
         };
         let client = self.paced_client.get_or_try_init(|| self.create_paced_client()).await?;
         let (parts, _) = request.into_parts();
-        let body = reqwest::Body::wrap_stream(pacer.stream_body(bytes).map(Ok::<_, Infallible>));
+        let body = reqwest::Body::wrap_stream(body.stream_chunks().map(Ok::<_, Infallible>));
         // The headers include `Content-Length`, so the body has no chunked encoding.
         let request = client.request(parts.method, parts.uri.to_string()).headers(parts.headers);
         let response = request.body(body).send().await.map_err(create_error)?;

@@ -3,6 +3,8 @@
 //! - **Priorities.** Each has its own queue and limit. A fleet shares the shard, so only the servers'
 //!   own limits drain the shard's queues: failed and slow attempts lower them, the lowest priorities'
 //!   first.
+//! - **Transfer windows.** Below the commits, each priority also limits the bytes of its large GETs,
+//!   and of its large PUTs, by their throughput.
 //! - **Circuit breakers.** While the shard serves no read, or no write, only a few probes are retried.
 //! - **Slow start.** An open breaker lowers the limits, which then grow by half with each round trip.
 //!   Once the backlog delays commits, they fall again, and grow ten times more slowly. That of
@@ -12,8 +14,10 @@ mod circuit_breaker;
 mod congestion;
 mod priority;
 mod queue;
+mod transfer_window;
 mod write_backoff;
 
+use std::array::from_fn;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -24,6 +28,8 @@ use self::congestion::CongestionMonitor;
 use self::priority::CONGESTED_SHARE;
 pub use self::priority::Priority;
 use self::queue::{RequestQueue, Ticket};
+use self::transfer_window::TransferWindow;
+pub(crate) use self::transfer_window::{MIN_BULK_BYTES, TransferPermit};
 use self::write_backoff::WriteBackoff;
 use crate::{Operation, RequestError};
 
@@ -42,6 +48,8 @@ pub(crate) struct ShardScheduler {
     /// A store can refuse all writes and still serve reads.
     read_breaker: CircuitBreaker,
     write_breaker: CircuitBreaker,
+    /// For each priority, that of GETs and that of PUTs.
+    windows: [[TransferWindow; 2]; Priority::ALL.len()],
     state: Mutex<State>,
 }
 
@@ -83,7 +91,8 @@ impl ShardScheduler {
             write_backoff: WriteBackoff::default(),
         });
         let (read_breaker, write_breaker) = Default::default();
-        Self { runtime, shard_count, read_breaker, write_breaker, state }
+        let windows = from_fn(|_| from_fn(|_| TransferWindow::new(runtime.clone())));
+        Self { runtime, shard_count, read_breaker, write_breaker, windows, state }
     }
 
     pub(crate) fn is_congested(&self) -> bool {
@@ -130,6 +139,21 @@ impl ShardScheduler {
         let send_time = self.state.lock().queues[priority as usize].get_next_send_time();
         self.runtime.sleep_until(send_time).await;
         permit
+    }
+
+    /// Waits until a bulk transfer is admitted. Returns `None` at once for any other request.
+    pub(crate) async fn admit_transfer(
+        &self,
+        priority: Priority,
+        operation: Operation,
+        size_bytes: u64,
+    ) -> Option<TransferPermit<'_>> {
+        let has_body = matches!(operation, Operation::Get | Operation::Put);
+        if !has_body || priority <= Priority::Commit || size_bytes < MIN_BULK_BYTES {
+            return None;
+        }
+        let window = &self.windows[priority as usize][usize::from(operation == Operation::Put)];
+        Some(Box::pin(window.acquire_permit(size_bytes)).await)
     }
 
     /// Waits until the circuit breaker permits a retry. Lease renewals are the probes that detect a

@@ -6,6 +6,7 @@ mod outages;
 mod pacing;
 mod reliable;
 mod scheduler;
+mod slow_links;
 mod staged_uploads;
 mod startup;
 

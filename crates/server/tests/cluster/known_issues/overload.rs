@@ -1,6 +1,5 @@
 //! Open bugs in which a server's work or memory grows beyond what the job needs.
 
-use std::num::NonZeroU64;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -9,7 +8,7 @@ use snapdisk_nbd::Client;
 use snapdisk_server::{MemoryOptions, ServerConfig};
 use snapdisk_store::Operation;
 
-use super::shared_stalls::{commit_mebibytes, create_snapshot, disable_compression};
+use super::shared_stalls::{create_snapshot, disable_compression};
 use crate::harness::*;
 use crate::isolation::create_data;
 
@@ -76,21 +75,5 @@ fn concurrent_checkpoints_stay_within_the_memory_limit() {
         cluster.runtime.timeout(Duration::from_secs(30), snapshots).await.unwrap_err();
         let read_bytes = cluster.nodes[0].requests.get_counts(Operation::Get).byte_count;
         assert!(read_bytes < LIMIT_BYTES, "the checkpoints hold more than the memory limit");
-    });
-}
-
-#[test]
-#[should_panic(expected = "the uploads timed out and were sent again")]
-fn bulk_write_does_not_congest_a_slow_link() {
-    const LINK_BYTES_PER_SECOND: u64 = 3_125_000;
-    const WRITTEN_MIB: u64 = 180;
-    run_seed(0, 1, 0, disable_compression, async |cluster| {
-        let client = cluster.connect_new_volumes(0, 1).await.remove(0);
-        let max_bytes_per_second = NonZeroU64::new(LINK_BYTES_PER_SECOND);
-        cluster.nodes[0]
-            .set_store_faults(FaultConfig { max_bytes_per_second, ..Default::default() });
-        commit_mebibytes(&client, WRITTEN_MIB).await;
-        let sent_bytes = cluster.nodes[0].requests.get_counts(Operation::Put).byte_count;
-        assert!(sent_bytes < 2 * WRITTEN_MIB * MIB, "the uploads timed out and were sent again");
     });
 }
