@@ -44,6 +44,11 @@ impl FrameReader {
         Ok((message, payload_length))
     }
 
+    /// Reports whether the last read from the socket has returned bytes of a further frame.
+    pub fn has_buffered_bytes(&self) -> bool {
+        !self.reader.get_buffered_bytes().is_empty()
+    }
+
     pub async fn read_payload(&mut self, length: u32) -> io::Result<Bytes> {
         read_bytes(&mut self.reader, length as usize).await
     }

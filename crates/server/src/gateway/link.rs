@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -28,6 +28,7 @@ use snapdisk_volume::volume::{Reply, Session, VolumeError, Write, WriteData};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
 use super::discovery::sample_server_addresses;
+use super::flush_predictor::FlushPredictor;
 use super::probe_store;
 use super::refusal::convert_volume_error;
 use crate::connection::{ConnectionError, SocketMonitor};
@@ -76,6 +77,8 @@ struct Link {
     probe_lock: Mutex<()>,
     /// The last command was a heartbeat with `is_idle`.
     is_idle: AtomicBool,
+    /// The last write that this link has reported as durable.
+    reported_durable_number: AtomicU64,
 }
 
 /// Why the receiver has stopped.
@@ -105,6 +108,7 @@ pub(super) async fn serve_link(
         outbox: Watch::default(),
         probe_lock: Mutex::default(),
         is_idle: AtomicBool::new(false),
+        reported_durable_number: AtomicU64::new(0),
     });
     let waiting_requests = InlineTasks::default();
     let (is_peer_closed, get_idle_time) =
@@ -119,6 +123,7 @@ pub(super) async fn serve_link(
         tasks: FuturesUnordered::new(),
         is_replaying: true,
         queued_writes: VecDeque::new(),
+        flush_predictor: FlushPredictor::new(),
     };
     let receive = async {
         let stop = tokio::select! {
@@ -235,6 +240,7 @@ impl Link {
                 match get_progress(&self.export).await {
                     Ok(Opened { progress, .. }) => {
                         reported_size_bytes = progress.size_bytes;
+                        self.reported_durable_number.store(progress.durable, Ordering::Relaxed);
                         writer.push_frame(&Event::Progress(progress), Bytes::new())
                     }
                     Err(refusal) => outbox.end = Some(refusal),
@@ -298,9 +304,15 @@ impl Link {
     }
 
     async fn flush_writes(&self) -> Result<(), Refusal> {
-        self.get_attachment()?;
+        let (session, _) = self.get_attachment()?;
         self.export.flush_writes().await.map_err(convert_volume_error)?;
-        self.request_progress();
+        // The report of an early commit may have crossed the flush.
+        let durable_number = session.get_gateway_progress().durable;
+        if durable_number == 0
+            || durable_number != self.reported_durable_number.load(Ordering::Relaxed)
+        {
+            self.request_progress();
+        }
         Ok(())
     }
 }
@@ -327,6 +339,7 @@ struct Receiver<'a> {
     is_replaying: bool,
     /// Empty after the replay. A new owner has cold caches, so the GETs of these writes must overlap.
     queued_writes: VecDeque<QueuedWrite>,
+    flush_predictor: FlushPredictor,
 }
 
 impl Receiver<'_> {
@@ -390,6 +403,9 @@ impl Receiver<'_> {
                     }
                 }
             }
+            if !self.is_replaying && !self.reader.has_buffered_bytes() {
+                self.start_early_commit();
+            }
             batch_limiter.count_message().await;
             command_count += 1;
             if command_count % COMMANDS_PER_YIELD == 0 {
@@ -431,6 +447,7 @@ impl Receiver<'_> {
             }
             WriteKind::Zeros { length } => (WriteData::Zeros(length.into()), Some(reservation)),
         };
+        self.flush_predictor.record_write(payload_length);
         let gateway_position = Some(GatewayPosition { attachment, write_number, write_hash });
         let write = Write { offset, data, gateway_position };
         let prefetch = self.is_replaying.then(|| self.start_prefetch(&write)).flatten();
@@ -515,7 +532,23 @@ impl Receiver<'_> {
         Ok(())
     }
 
+    fn start_early_commit(&mut self) {
+        if let Some(session) = self.link.export.get_session()
+            && let Some(permit) = self.flush_predictor.try_admit_commit()
+            && let Some(commit) = session.start_early_commit()
+        {
+            let link = self.link.clone();
+            link.cluster.node.runtime.mark_coverage("gateway_writes_committed_early");
+            self.waiting_requests.add_future(async move {
+                commit.await;
+                link.request_progress();
+                drop(permit);
+            });
+        }
+    }
+
     async fn start_flush(&mut self) -> Result<(), Stop> {
+        self.flush_predictor.record_flush();
         let (link, slot) = (self.link.clone(), self.reserve_slot().await);
         let reservation = link.admit_request(Operation::Flush, 0).await?;
         self.waiting_requests.add_future(async move {

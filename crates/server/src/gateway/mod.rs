@@ -3,6 +3,7 @@
 mod attach;
 mod authorization;
 mod discovery;
+mod flush_predictor;
 mod handover;
 mod link;
 mod refusal;

@@ -238,6 +238,21 @@ impl Session {
         self.wait_for_commit(self.start_flush().await?.0).await
     }
 
+    /// Starts to commit the applied writes before their flush, if a replica set can do that and no
+    /// commit has been requested for them. The result completes once they are durable, or never can be.
+    pub fn start_early_commit(&self) -> Option<impl Future<Output = ()> + use<>> {
+        self.volume.0.log.get_ownership().has_grants().then_some(())?;
+        let sequence = self.volume.0.state.update(|state| {
+            let sequence = state.get_last_unflushed_write()?;
+            state.start_write_back(sequence);
+            Some(sequence)
+        })?;
+        let volume = self.volume.clone();
+        Some(async move {
+            volume.0.state.wait_until_durable(sequence).await;
+        })
+    }
+
     /// Returns the last applied write, and whether its batch was still open.
     async fn start_flush(&self) -> Result<(WriteSequence, bool), VolumeError> {
         let flush = |state: &mut State| Ok((state.flush_applied_writes(), state.has_open_batch()));
