@@ -1,4 +1,4 @@
-//! Decides which servers are too late to receive volumes or replicas. A server is compared with the
+//! Decides which servers are too late to receive volumes. A server is compared with the
 //! median of a sample, so a slow store or noise on all servers excludes none of them.
 
 use crate::load::{Lateness, ServerLoad};
@@ -17,24 +17,15 @@ impl Lateness {
     }
 }
 
-/// Returns the lateness above which a server is much later than `others`, or `None` if `others` is empty.
-pub(crate) fn compute_source_limit(others: impl Iterator<Item = ServerLoad>) -> Option<Lateness> {
-    let loads = Vec::from_iter(others);
-    compute_limit(&loads, loads.len() / 2, 1.0)
-}
-
 /// Returns the usual lateness above which one of `servers` receives volumes only as a last resort.
 pub(crate) fn compute_target_limit(servers: impl Iterator<Item = ServerLoad>) -> Option<Lateness> {
     let loads = Vec::from_iter(servers);
-    compute_limit(&loads, loads.len().checked_sub(1)? / 2, TARGET_LIMIT_FRACTION)
-}
-
-fn compute_limit(loads: &[ServerLoad], median_index: usize, fraction: f64) -> Option<Lateness> {
+    let median_index = loads.len().checked_sub(1)? / 2;
     let compute_field = |get_field: fn(Lateness) -> f64| {
         let mut values = Vec::from_iter(loads.iter().map(|load| get_field(load.usual_lateness)));
         values.sort_by(f64::total_cmp);
         let limit = get_field(MIN_SOURCE_LATENESS).max(values.get(median_index)? * MEDIAN_FACTOR);
-        Some(limit * fraction)
+        Some(limit * TARGET_LIMIT_FRACTION)
     };
     Some(Lateness {
         stall_fraction: compute_field(|lateness| lateness.stall_fraction)?,

@@ -19,8 +19,7 @@ use snapdisk_runtime::Instant;
 use snapdisk_volume::Engine;
 
 use self::avoidance::Avoidance;
-use self::ranking::{PEER_COUNT, PeerLoad, Rank, choose_peers, prefer_successors};
-use crate::lateness::compute_source_limit;
+use self::ranking::{PEER_COUNT, PeerLoad, Rank, StallLimits, choose_peers, prefer_successors};
 use crate::membership::{Membership, iterate_ring};
 use crate::node::Node;
 use crate::peers::Peers;
@@ -86,9 +85,9 @@ impl ReplicaSets {
             }
             let is_current = |id: &ReplicaId| members.iter().any(|member| member.replica == *id);
             self.state.lock().unusable_replicas.retain(is_current);
-            let loads = join_all(members.iter().map(|member| self.poll_peer(member))).await;
+            let results = join_all(members.iter().map(|member| self.poll_peer(member))).await;
             let is_optimal = self.are_closest_successors(&members)
-                && loads.into_iter().flatten().all(|load| load <= PEER_COUNT as u64);
+                && results.into_iter().flatten().all(|is_suitable| is_suitable);
             if !is_optimal && runtime.now() >= search_time {
                 let is_changing = self.rebalance_set(&members).await;
                 // The jitter keeps several owners from moving to the same server at once. After such
@@ -127,14 +126,16 @@ impl ReplicaSets {
         replica_count
     }
 
-    /// Marks `member` as unusable if its server drains. Returns that server's number of peer replicas.
-    async fn poll_peer(&self, member: &ReplicaMember) -> Option<u64> {
-        let status = self.peers.query_peer(&member.server, GetStatus).await?.summary;
-        if status.state == ServerState::Draining {
+    /// Marks `member` as unusable if its server drains. Returns `false` if that server has too many
+    /// replicas, or may have too many stalls.
+    async fn poll_peer(&self, member: &ReplicaMember) -> Option<bool> {
+        let status = self.peers.query_peer(&member.server, GetStatus).await?;
+        let may_stall = get_stall_fraction(&status) > Some(StallLimits::MIN.current_peer);
+        if status.summary.state == ServerState::Draining {
             self.node.runtime.mark_coverage("replica_peer_drains");
             self.state.lock().unusable_replicas.insert(member.replica);
         }
-        Some(status.replication?.peer_replica_count)
+        Some(status.summary.replication?.peer_replica_count <= PEER_COUNT as u64 && !may_stall)
     }
 
     /// Marks `members` as unusable if there are better peers, and returns whether it did.
@@ -146,11 +147,13 @@ impl ReplicaSets {
             self.node.runtime.random_u64().is_multiple_of(SEARCHES_PER_LOAD_COMPARISON);
         let loads = self.sample_loads(&[]).await;
         let Some(peers) = self.select_peers(&loads) else { return false };
+        let has_stalling_peer = loads.iter().any(|load| load.is_current && load.is_stalling);
+        let accepts_full_peer = compares_loads || has_stalling_peer;
         // A current peer wins a tie, so each new one is better. One that has not responded has no rank.
         let is_better = loads.iter().filter(|load| load.is_current).count() == PEER_COUNT
             && peers
                 .iter()
-                .any(|peer| !peer.is_current && (peer.rank.has_slot() || compares_loads))
+                .any(|peer| !peer.is_current && (peer.rank.has_slot() || accepts_full_peer))
             && peers.iter().all(|peer| peer.rank != Rank::Avoided);
         if is_better {
             self.node.runtime.mark_coverage("replica_set_rebalanced");
@@ -194,7 +197,11 @@ impl ReplicaSets {
         };
         let peers =
             self.select_peers(&self.sample_loads(&[]).await)?.map(|peer| peer.candidate.clone());
-        self.state.lock().chosen_peers = peers.iter().map(|peer| peer.server.clone()).collect();
+        let State { chosen_peers, avoidance, .. } = &mut *self.state.lock();
+        *chosen_peers = peers.iter().map(|peer| peer.server.clone()).collect();
+        for peer in chosen_peers {
+            avoidance.record_choice(peer.log, self.node.runtime.now());
+        }
         Some([owner].into_iter().chain(peers).collect())
     }
 
@@ -248,11 +255,11 @@ impl ReplicaSets {
         let mut sample: Vec<_> = others.extract_if(.., is_known).collect();
         let (statuses, other_statuses) =
             futures::join!(self.query_statuses(&successors), self.query_statuses(&sample));
-        let reported_loads = statuses.iter().filter_map(|(_, status)| status.load);
-        let limit = compute_source_limit(reported_loads).map(|limit| limit.stall_fraction);
-        let mut loads = self.rank_servers(statuses, limit);
+        let limits =
+            StallLimits::compute(statuses.iter().filter_map(|(_, it)| get_stall_fraction(it)));
+        let mut loads = self.rank_servers(statuses, limits);
         prefer_successors(self.node.get_failure_domain(), &mut loads);
-        loads.extend(self.rank_servers(other_statuses, limit));
+        loads.extend(self.rank_servers(other_statuses, limits));
         let peers = choose_peers(self.node.get_failure_domain(), &loads);
         if !peers.is_some_and(|peers| peers.iter().all(|peer| peer.rank.has_slot())) {
             sample.clear();
@@ -260,12 +267,17 @@ impl ReplicaSets {
                 let index = self.node.runtime.random_u64() % others.len() as u64;
                 sample.push(others.swap_remove(index as usize));
             }
-            loads.extend(self.rank_servers(self.query_statuses(&sample).await, limit));
+            loads.extend(self.rank_servers(self.query_statuses(&sample).await, limits));
         }
-        if choose_peers(self.node.get_failure_domain(), &loads).is_none() {
-            slow_servers.truncate(SAMPLE_COUNT);
-            loads.extend(self.rank_servers(self.query_statuses(&slow_servers).await, limit));
+        match choose_peers(self.node.get_failure_domain(), &loads) {
+            Some(peers) if peers.iter().all(|peer| peer.rank != Rank::Avoided) => return loads,
+            Some(_) => {
+                slow_servers.retain(|it| !self.state.lock().avoidance.is_avoided(it.log, now))
+            }
+            None => {}
         }
+        slow_servers.truncate(SAMPLE_COUNT);
+        loads.extend(self.rank_servers(self.query_statuses(&slow_servers).await, limits));
         loads
     }
 
@@ -276,24 +288,27 @@ impl ReplicaSets {
         statuses.filter_map(|(&server, status)| Some((server, status?))).collect()
     }
 
-    /// Omits the servers that take no replica. One that reports more stalls than `stall_limit` is a
+    /// Omits the servers that take no replica. One that reports more stalls than `limits` allow is a
     /// last resort: the owners that have left it must not be replaced by others that find its free slots.
-    fn rank_servers(&self, statuses: Vec<Response<'_>>, stall_limit: Option<f64>) -> Vec<PeerLoad> {
+    fn rank_servers(&self, statuses: Vec<Response<'_>>, limits: StallLimits) -> Vec<PeerLoad> {
         let (now, current_peers) = (self.node.runtime.now(), self.node.list_replica_peers());
         let avoidance = &self.state.lock().avoidance;
         let loads = statuses.into_iter().filter_map(|(server, status)| {
             if !status.is_taking_volumes(server, &self.node.store) {
                 return None;
             }
-            let is_stalling = (status.load.zip(stall_limit))
-                .is_some_and(|(load, limit)| load.usual_lateness.stall_fraction > limit);
+            let stall_fraction = get_stall_fraction(&status);
             let status = status.summary.replication.filter(|status| status.accepts_replicas)?;
             if server.name == self.node.name {
                 return None;
             }
             let is_current = current_peers.iter().any(|peer| peer.server.address == server.address);
+            let limit = if is_current { limits.current_peer } else { limits.new_peer };
+            let is_stalling = stall_fraction > Some(limit);
             let rank = if is_stalling || avoidance.is_avoided(server.log, now) {
                 Rank::Avoided
+            } else if avoidance.is_slow(server.log, now) {
+                Rank::FormerlySlow
             } else {
                 Rank::from_replica_count(
                     status.peer_replica_count.saturating_sub(is_current.into()),
@@ -301,10 +316,15 @@ impl ReplicaSets {
             };
             let candidate =
                 ReplicaCandidate { server: server.clone(), failure_domain: status.failure_domain };
-            Some(PeerLoad { candidate, is_current, rank })
+            Some(PeerLoad { candidate, is_current, rank, is_stalling })
         });
         loads.collect()
     }
+}
+
+/// Returns `None` for a server that does not measure its load.
+fn get_stall_fraction(status: &MemberStatus) -> Option<f64> {
+    status.load.map(|load| load.usual_lateness.stall_fraction)
 }
 
 /// The engine holds it, and [`ReplicaSets`] holds the engine, so the reference is weak.

@@ -1,4 +1,7 @@
-//! The stream of records to the members of one confirmed replica set.
+//! The stream of records to the members of a confirmed replica set.
+//!
+//! While that set is being replaced, a takeover may find either it or its successor. So each record,
+//! grant and confirmation then needs the members of both. See `models/set-changes.pml`.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -28,7 +31,8 @@ const MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct ActiveSet {
     pub description: ReplicaSet,
-    /// In the order of `description.members`.
+    successor: Option<Successor>,
+    /// In the order of `description.members`, and then in that of the successor's.
     members: Vec<Member>,
     quorums: Quorums,
     /// The next record to send, or `None` before the first.
@@ -40,18 +44,39 @@ pub(super) struct ActiveSet {
     peer_lag: PeerLag,
 }
 
+struct Successor {
+    description: ReplicaSet,
+    /// Its members lack all earlier records.
+    first_record: RecordNumber,
+}
+
 struct Member {
     stream: Arc<ReplicaStream>,
+    /// The first record of a stream trims all earlier ones, and no trim may precede it.
+    has_first_record: bool,
     /// The member has reported that each earlier record is fsynced, or trimmed.
     acknowledged_end: RecordNumber,
     /// A grant with at least this expiry confirms `pending_round`.
     confirming_expiry: Instant,
 }
 
+impl Member {
+    /// `record` is `None` if it was stored while the window was full.
+    fn send_record(&mut self, number: RecordNumber, record: Option<Bytes>) {
+        if record.is_none() {
+            // A stream skips a trimmed record.
+            self.stream.trim(RecordNumber(number.0 + 1));
+        }
+        self.stream.append(number, record.unwrap_or_default());
+        self.has_first_record = true;
+    }
+}
+
 impl ActiveSet {
     pub fn new(description: ReplicaSet, streams: Vec<ReplicaStream>) -> Self {
         let create_member = |stream| Member {
             stream: Arc::new(stream),
+            has_first_record: false,
             acknowledged_end: RecordNumber(0),
             confirming_expiry: Instant::default(),
         };
@@ -60,6 +85,7 @@ impl ActiveSet {
             quorums: Quorums::new(description.members.len()),
             peer_lag: PeerLag::new(description.members.len() - 1),
             description,
+            successor: None,
             members,
             streamed_end: None,
             send_times: VecDeque::new(),
@@ -69,6 +95,48 @@ impl ActiveSet {
 
     pub fn get_own_replica(&self) -> &Arc<ReplicaStream> {
         &self.members[0].stream
+    }
+
+    /// Returns the owner's replica in the successor, if that is sent record `number`.
+    pub fn get_successor_replica(&self, number: RecordNumber) -> Option<&Arc<ReplicaStream>> {
+        self.successor.as_ref().filter(|successor| successor.first_record <= number)?;
+        Some(&self.members[self.description.members.len()].stream)
+    }
+
+    /// Returns the index that the other methods use for the member `index` of the set with `version`.
+    pub fn find_member_index(&self, version: u64, index: usize) -> Option<usize> {
+        if version == self.description.version {
+            return Some(index);
+        }
+        self.successor.as_ref().filter(|successor| successor.description.version == version)?;
+        Some(self.description.members.len() + index)
+    }
+
+    /// Adds the members of `set`, and sends them each record that is not acknowledged. Returns the
+    /// end of the records that they lack, which must be stored before anything names `set`.
+    pub fn add_successor(&mut self, mut set: Self, log: &Log, backlog: &Backlog) -> RecordNumber {
+        let streamed_end = self.streamed_end.unwrap_or_default();
+        let first_record = log.get_positions().acknowledged.min(streamed_end);
+        set.members.iter_mut().for_each(|member| member.acknowledged_end = first_record);
+        for number in (first_record.0..streamed_end.0).map(RecordNumber) {
+            let record = backlog.get_batch(number).map(|batch| encode_record(log, batch));
+            set.members.iter_mut().for_each(|member| member.send_record(number, record.clone()));
+        }
+        self.members.append(&mut set.members);
+        self.quorums = Quorums::new(self.members.len());
+        let successor = Successor { description: set.description, first_record };
+        assert!(self.successor.replace(successor).is_none(), "the set already has a successor");
+        first_record
+    }
+
+    /// Keeps only the successor's members. Returns the streams of the others.
+    pub fn promote_successor(&mut self) -> Vec<Arc<ReplicaStream>> {
+        let successor = self.successor.take().expect("a successor was added");
+        let previous = std::mem::replace(&mut self.description, successor.description);
+        let streams = self.members.drain(..previous.members.len()).map(|it| it.stream).collect();
+        self.quorums = Quorums::new(self.members.len());
+        self.peer_lag = PeerLag::new(self.members.len() - 1);
+        streams
     }
 
     pub fn has_failed_member(&self) -> bool {
@@ -124,7 +192,7 @@ impl ActiveSet {
 
     /// Returns whether a peer owes a response, and so needs a further sample.
     pub fn sample_peer_lag(&mut self, elapsed: Duration) -> bool {
-        let peers = &self.members[1..];
+        let peers = &self.members[1..self.description.members.len()];
         let requested_expiry =
             peers.iter().map(|peer| peer.confirming_expiry).min().unwrap_or_default();
         let get_progress = |peer: &Member| PeerProgress {
@@ -159,12 +227,8 @@ impl ActiveSet {
                 self.send_times.push_back((number, log.runtime.now()));
             }
             // The owner's replica is last, since the peers have the longer path.
-            for Member { stream, .. } in self.members.iter().rev() {
-                if record.is_none() {
-                    // It was stored while the window was full. A stream skips a trimmed record.
-                    stream.trim(RecordNumber(number.0 + 1));
-                }
-                stream.append(number, record.clone().unwrap_or_default());
+            for member in self.members.iter_mut().rev() {
+                member.send_record(number, record.clone());
             }
             record.into_iter().for_each(|record| backlog.retain_record(number, record));
             number.0 += 1;
@@ -174,17 +238,21 @@ impl ActiveSet {
 
     /// Records the latency of the records below `end` that a member has not acknowledged before.
     pub fn record_latencies(&self, runtime: &Runtime, index: usize, end: RecordNumber) {
-        let stage = if index == 0 { Stage::OwnReplica } else { Stage::PeerReplica };
+        let is_own = index == 0 || index == self.description.members.len();
+        let stage = if is_own { Stage::OwnReplica } else { Stage::PeerReplica };
         let previous_end = self.members[index].acknowledged_end;
         let first = self.send_times.partition_point(|&(number, _)| number < previous_end);
         let records = self.send_times.range(first..).take_while(|(number, _)| *number < end);
         records.for_each(|&(_, sent_at)| runtime.record_stage(stage, sent_at));
     }
 
-    /// Records a member's acknowledgement. Returns the end of the committed records.
-    pub fn record_acknowledgement(&mut self, index: usize, end: RecordNumber) -> RecordNumber {
+    pub fn record_acknowledgement(&mut self, index: usize, end: RecordNumber) {
         let member = &mut self.members[index];
         member.acknowledged_end = member.acknowledged_end.max(end);
+    }
+
+    /// Returns the end of the committed records.
+    pub fn advance_committed_end(&mut self) -> RecordNumber {
         let ends = self.members.iter().map(|member| member.acknowledged_end);
         let committed_end = self.quorums.find_committed_end(ends);
         while self.send_times.pop_front_if(|(number, _)| *number < committed_end).is_some() {}
@@ -204,8 +272,7 @@ impl ActiveSet {
     }
 
     fn trim_member(&self, member: &Member, end: RecordNumber) {
-        // The first record of a stream trims all earlier ones.
-        if let Some(streamed_end) = self.streamed_end {
+        if let Some(streamed_end) = self.streamed_end.filter(|_| member.has_first_record) {
             member.stream.trim(end.min(streamed_end));
         }
     }

@@ -61,11 +61,24 @@ pub(super) struct Committer {
 #[derive(Default)]
 struct State {
     backlog: Backlog,
-    /// `None` also while the set changes.
     set: Option<ActiveSet>,
     /// The owner's replica in `set`, or in the previous set until its records are stored.
     own_replica: Option<Arc<ReplicaStream>>,
     replica_commit_count: u64,
+}
+
+impl State {
+    fn commit_records(&mut self, log: &Log) {
+        let Some(set) = &mut self.set else { return };
+        self.replica_commit_count += log.acknowledge_records(set.advance_committed_end());
+        set.send_records(log, &mut self.backlog);
+    }
+
+    fn apply_grants(&mut self, log: &Log) {
+        let Some(set) = &mut self.set else { return };
+        log.ownership.set_grant_expiry(set.get_grant_expiry());
+        set.advance_confirmation(log);
+    }
 }
 
 impl Committer {
@@ -109,12 +122,15 @@ impl Committer {
     /// Samples the peers' responses. An idle log needs no timer.
     pub async fn sample_peer_lag(self: Arc<Self>) {
         let runtime = &self.log.runtime;
+        let mut delay = SAMPLE_INTERVAL;
         loop {
             let start = runtime.now();
-            runtime.sleep(SAMPLE_INTERVAL).await;
+            runtime.sleep(std::mem::replace(&mut delay, SAMPLE_INTERVAL)).await;
             let take_sample = |set: &mut ActiveSet| set.sample_peer_lag(runtime.now() - start);
             if !self.state.lock().set.as_mut().is_some_and(take_sample) {
                 self.sample_due.notified().await;
+                // A whole interval would hide each lag of less than two after a sole commit.
+                delay = runtime.random_duration(SAMPLE_INTERVAL);
             }
         }
     }
@@ -161,10 +177,34 @@ impl Committer {
     pub fn activate_set(&self, mut set: ActiveSet) {
         let mut state = self.state.lock();
         set.send_records(&self.log, &mut state.backlog);
-        self.log.ownership.set_grant_expiry(set.get_grant_expiry());
-        set.advance_confirmation(&self.log);
         state.own_replica = Some(set.get_own_replica().clone());
         assert!(state.set.replace(set).is_none(), "the previous set was not retired");
+        state.apply_grants(&self.log);
+    }
+
+    /// Requires `successor` in addition to the active set. Returns once each acknowledged record is
+    /// in the store or in `successor`, so that the log state may name it.
+    pub async fn add_successor(&self, successor: ActiveSet) {
+        let first_record = {
+            let state = &mut *self.state.lock();
+            let set = state.set.as_mut().expect("only an active set gets a successor");
+            let first_record = set.add_successor(successor, &self.log, &state.backlog);
+            state.apply_grants(&self.log);
+            first_record
+        };
+        self.stored_end.wait_until(|&stored| stored >= first_record).await;
+    }
+
+    /// Stops using the previous set. The log state and its copies must name the successor.
+    pub fn promote_successor(&self) {
+        let mut state = self.state.lock();
+        let set = state.set.as_mut().expect("only an active set has a successor");
+        let previous_streams = set.promote_successor();
+        state.own_replica = Some(set.get_own_replica().clone());
+        state.commit_records(&self.log);
+        state.apply_grants(&self.log);
+        drop(state);
+        drop(previous_streams);
     }
 
     /// Stops using the set, and returns once the store has every record that it has acknowledged.
@@ -197,20 +237,17 @@ impl Committer {
     }
 
     fn handle_event(&self, version: u64, index: usize, event: StreamEvent) {
-        let State { backlog, set, replica_commit_count, .. } = &mut *self.state.lock();
-        match (event, set.as_mut().filter(|set| set.description.version == version)) {
+        let state = &mut *self.state.lock();
+        let index = state.set.as_ref().and_then(|set| set.find_member_index(version, index));
+        match (event, state.set.as_mut().zip(index)) {
             (StreamEvent::Sealed, _) => self.log.get_lease().fence(),
             (_, None) => {}
-            (StreamEvent::Durable(end), Some(set)) => {
+            (StreamEvent::Durable(end), Some((set, index))) => {
                 set.record_latencies(&self.log.runtime, index, end);
-                let committed_end = set.record_acknowledgement(index, end);
-                *replica_commit_count += self.log.acknowledge_records(committed_end);
-                set.send_records(&self.log, backlog);
+                set.record_acknowledgement(index, end);
+                state.commit_records(&self.log);
             }
-            (StreamEvent::Granted(_), Some(set)) => {
-                self.log.ownership.set_grant_expiry(set.get_grant_expiry());
-                set.advance_confirmation(&self.log);
-            }
+            (StreamEvent::Granted(_), Some(_)) => state.apply_grants(&self.log),
             (StreamEvent::Failed, Some(_)) => self.entry_due.notify_one(),
         }
     }
@@ -305,7 +342,8 @@ impl Committer {
         numbers: &Range<RecordNumber>,
     ) -> Vec<EvictedRecord> {
         let create_record = |(number, blocks)| {
-            let replica = state.own_replica.clone();
+            let replica = state.set.as_ref().and_then(|set| set.get_successor_replica(number));
+            let replica = replica.or(state.own_replica.as_ref()).cloned();
             let replica = replica.expect("a set is kept until its acknowledged records are stored");
             EvictedRecord { log: self.log.get_id(), number, replica, blocks }
         };

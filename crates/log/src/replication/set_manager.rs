@@ -110,21 +110,34 @@ impl SetManager {
                 next = self.create_set(&mut attempts).await;
                 self.control.update(|control| control.is_attempt_complete = next.is_none());
             }
-            while let Some(set) = next {
-                let description = set.description.clone();
-                self.control.update(|control| control.may_have_set = true);
-                self.change_set(description.clone()).await?;
-                self.committer.activate_set(set);
-                self.control.update(|control| control.is_attempt_complete = true);
-                next = self.prepare_replacement(&description, &mut attempts).await;
-                self.control.update(|control| control.is_attempt_complete = false);
-                self.committer.retire_set().await;
+            if let Some(set) = next {
+                self.use_sets(set, &mut attempts).await?;
             }
             attempts.last_version += 1;
             self.change_set(ReplicaSet { version: attempts.last_version, members: Vec::new() })
                 .await?;
             self.control.update(|control| control.may_have_set = false);
         }
+    }
+
+    /// Uses `set` and its successors, until one has none and is retired.
+    async fn use_sets(&self, set: ActiveSet, attempts: &mut Attempts) -> Result<(), Fenced> {
+        let mut description = set.description.clone();
+        self.control.update(|control| control.may_have_set = true);
+        self.change_set(description.clone()).await?;
+        self.committer.activate_set(set);
+        self.control.update(|control| control.is_attempt_complete = true);
+        while let Some(successor) = self.prepare_replacement(&description, attempts).await {
+            self.control.update(|control| control.is_attempt_complete = false);
+            description = successor.description.clone();
+            self.committer.add_successor(successor).await;
+            self.change_set(description.clone()).await?;
+            self.committer.promote_successor();
+            self.control.update(|control| control.is_attempt_complete = true);
+        }
+        self.control.update(|control| control.is_attempt_complete = false);
+        self.committer.retire_set().await;
+        Ok(())
     }
 
     /// Advances the trim point, and repairs a damaged state. An idle log needs no PUT.
@@ -229,7 +242,7 @@ impl SetManager {
         let has_same_members = self.confirmed_state.lock().get_replica_members() == set.members;
         // The copies are first, since the state's change lets members discard the previous replicas.
         let store_copy = self.committer.log.set_copy.store_set(set.clone());
-        // Commits wait for the change, so no periodic CAS may start before this one.
+        // After a member's failure, commits wait for the change. So no periodic CAS may precede it.
         let (_lock, ..) =
             futures::join!(self.swap_lock.lock(), store_copy, self.store_set_record(&set));
         self.swap_state(Some(set), false).await?;

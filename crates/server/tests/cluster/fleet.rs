@@ -2,6 +2,7 @@
 
 mod attachments;
 mod known_issues;
+mod noisy_machines;
 mod outage_recovery;
 mod rebalancing;
 mod slow_servers;
@@ -64,13 +65,15 @@ enum Event {
     StoreOutage,
     /// For 60 s, all keys of a shard share this limit of writes a second, as in a new S3 bucket.
     Throttle(u32),
+    /// For this many seconds, all servers have short stalls, at rates that differ and shift.
+    Noise(u64),
 }
 
 impl Event {
     /// Returns an upper bound on the time that it takes to apply the event and to recover from it.
     fn get_window_seconds(self, fleet: &Fleet) -> u64 {
         match self {
-            Self::Wait(seconds) => seconds,
+            Self::Wait(seconds) | Self::Noise(seconds) => seconds,
             Self::Kill
             | Self::Lose(_)
             | Self::LoseNeighbours(_)
@@ -260,6 +263,7 @@ impl Fleet {
         let failure_time = runtime.get_unix_time();
         match event {
             Event::Wait(_) => {}
+            Event::Noise(_) => noisy_machines::stall_servers(cluster, end).await,
             Event::Kill | Event::Lose(_) | Event::LoseNeighbours(_) => {
                 let count = match event {
                     Event::Lose(count) | Event::LoseNeighbours(count) => count,

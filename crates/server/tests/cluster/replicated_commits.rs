@@ -1,8 +1,10 @@
 //! Commits of `replicated` volumes while peers or the store fail.
 
+mod early_commits;
 mod large_commits;
 mod outages;
 mod replica_disks;
+mod set_changes;
 
 use std::time::Duration;
 

@@ -4,38 +4,26 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use snapdisk_format::LogId;
-use snapdisk_runtime::{Backoff, Instant};
+use snapdisk_runtime::Instant;
 
-/// An incarnation that has failed in a set is chosen last for this long.
+/// An incarnation that has failed or has been slow in a set is chosen last for this long.
 const FAILURE_DURATION: Duration = Duration::from_secs(60);
-/// A slow incarnation is chosen last for this long. Each return to one that is still slow delays
-/// commits for about 2 s, which must stay well below 1% of the time.
+/// A slow incarnation is chosen only instead of an avoided one for this long. Each return to one that
+/// is still slow delays commits for about 2 s, which must stay well below 1% of the time.
 const SLOWNESS_DURATION: Duration = Duration::from_secs(600);
-/// The time between two replacements of slow peers. It grows, since they are futile if all servers
-/// are slow, and commits go through the store during each.
-const REPLACEMENT_BACKOFF: Backoff = Backoff::new(Duration::from_secs(5), SLOWNESS_DURATION);
-/// The time after a search that found no replacement.
-const SEARCH_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// The least time between two searches for the replacement of a slow peer.
+const SEARCH_INTERVAL: Duration = Duration::from_secs(2);
 
+#[derive(Default)]
 pub(super) struct Avoidance {
     /// By incarnation, so that a restarted server gets its share of replicas at once.
     faults: BTreeMap<LogId, Fault>,
-    backoff: Backoff,
-    /// The end of the delay after the last replacement of a slow peer.
-    backoff_end: Instant,
     last_search_time: Instant,
 }
 
 struct Fault {
     time: Instant,
     is_slow: bool,
-}
-
-impl Default for Avoidance {
-    fn default() -> Self {
-        let (faults, backoff_end, last_search_time) = Default::default();
-        Self { faults, backoff: REPLACEMENT_BACKOFF, backoff_end, last_search_time }
-    }
 }
 
 impl Avoidance {
@@ -49,7 +37,7 @@ impl Avoidance {
 
     /// Returns whether a search for the replacement of a slow peer may start at `now`.
     pub fn admit_search(&mut self, now: Instant) -> bool {
-        let is_admitted = now >= self.backoff_end.max(self.last_search_time + SEARCH_RETRY_DELAY);
+        let is_admitted = now >= self.last_search_time + SEARCH_INTERVAL;
         if is_admitted {
             self.last_search_time = now;
         }
@@ -59,10 +47,13 @@ impl Avoidance {
     pub fn record_replacement(&mut self, slow_servers: impl Iterator<Item = LogId>, now: Instant) {
         self.remove_expired_faults(now);
         self.faults.extend(slow_servers.map(|log| (log, Fault { time: now, is_slow: true })));
-        if now - self.backoff_end >= SLOWNESS_DURATION / 2 {
-            self.backoff.reset_delay();
+    }
+
+    /// Gives a formerly slow server that has become a peer again the rank of any other.
+    pub fn record_choice(&mut self, server: LogId, now: Instant) {
+        if self.is_slow(server, now) && !self.is_avoided(server, now) {
+            self.faults.remove(&server);
         }
-        self.backoff_end = now + self.backoff.take_delay();
     }
 
     pub fn is_slow(&self, server: LogId, now: Instant) -> bool {
@@ -71,8 +62,7 @@ impl Avoidance {
     }
 
     pub fn is_avoided(&self, server: LogId, now: Instant) -> bool {
-        self.is_slow(server, now)
-            || self.faults.get(&server).is_some_and(|fault| now - fault.time < FAILURE_DURATION)
+        self.faults.get(&server).is_some_and(|fault| now - fault.time < FAILURE_DURATION)
     }
 
     fn remove_expired_faults(&mut self, now: Instant) {

@@ -11,6 +11,33 @@ pub(super) struct PeerLoad {
     /// The server is in the choosing server's set.
     pub is_current: bool,
     pub rank: Rank,
+    /// The server reports more stalls than its [`StallLimits`] allow.
+    pub is_stalling: bool,
+}
+
+/// The fractions of the time for which a server may report stalls.
+#[derive(Clone, Copy)]
+pub(super) struct StallLimits {
+    pub new_peer: f64,
+    /// The higher limit keeps a set from alternating between two servers.
+    pub current_peer: f64,
+}
+
+impl StallLimits {
+    /// A commit wakes several threads of a peer. On shared virtual machines, these minimums delay about
+    /// 3% and 15% of its fsyncs by over 8 ms. See `journal/replicated-tail.md`.
+    pub const MIN: Self = Self { new_peer: 0.005, current_peer: 0.02 };
+
+    /// Raises the limits with the median of `stall_fractions`, so that equal noise excludes no server.
+    pub fn compute(stall_fractions: impl Iterator<Item = f64>) -> Self {
+        let mut fractions = Vec::from_iter(stall_fractions);
+        fractions.sort_by(f64::total_cmp);
+        let median = fractions.get(fractions.len() / 2).copied().unwrap_or_default();
+        Self {
+            new_peer: Self::MIN.new_peer.max(median * 2.0),
+            current_peer: Self::MIN.current_peer.max(median * 4.0),
+        }
+    }
 }
 
 /// A lower rank is better.
@@ -22,7 +49,9 @@ pub(super) enum Rank {
     Available,
     /// `replica_count` excludes the server's own log and the choosing server's.
     Full { replica_count: u64 },
-    /// The server has recently failed in a set.
+    /// The server was replaced as a slow peer, and may have recovered since.
+    FormerlySlow,
+    /// The server has recently failed or been slow in a set, or reports stalls.
     Avoided,
 }
 
@@ -47,7 +76,7 @@ pub(super) fn prefer_successors(own_domain: &str, successors: &mut [PeerLoad]) {
     if successors.iter().all(|load| domains.insert(&load.candidate.failure_domain)) {
         let closest = successors.iter_mut().take(PEER_COUNT);
         closest
-            .filter(|load| load.rank != Rank::Avoided)
+            .filter(|load| load.rank < Rank::FormerlySlow)
             .for_each(|load| load.rank = Rank::Successor);
     }
 }
@@ -82,7 +111,7 @@ mod tests {
             let server =
                 Incarnation { log: LogId(index), name: index.to_string(), address: String::new() };
             let candidate = ReplicaCandidate { server, failure_domain: domain.to_owned() };
-            PeerLoad { candidate, is_current, rank }
+            PeerLoad { candidate, is_current, rank, is_stalling: false }
         });
         Some(choose_peers("a", &loads.collect::<Vec<_>>())?.map(|peer| peer.candidate.server.log.0))
     }

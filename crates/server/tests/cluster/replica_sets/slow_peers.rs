@@ -26,6 +26,12 @@ fn configure_server(config: &mut ServerConfig) {
     config.cluster.rebalance_interval = None;
 }
 
+/// Servers measure their stalls only if they rebalance.
+fn use_separate_domains_with_rebalancing(config: &mut ServerConfig) {
+    use_separate_domains(config);
+    config.cluster.rebalance_interval = Some(Duration::from_secs(5));
+}
+
 /// Returns a client of server 0, and the index of one of that server's peers.
 async fn connect_owner(cluster: &Cluster) -> (Client, usize) {
     let client = connect_replicated_volume(cluster, 0).await;
@@ -119,11 +125,70 @@ fn slow_peer_is_not_chosen_again_after_the_avoidance_of_a_failed_one() {
 }
 
 #[test]
+fn no_commit_waits_for_the_store_while_a_healthy_set_changes() {
+    run_configured_cluster(6, configure_server, async |cluster| {
+        let (client, peer_index) = connect_owner(cluster).await;
+        let (earlier, name) = (get_replication(cluster, 0), cluster.nodes[peer_index].name.clone());
+        let drain = cluster.nodes[0].call(async move |server| server.drain_server(&name).await);
+        let (report, latencies) = futures::join!(drain, measure_commits(cluster, &client, 5));
+        assert_eq!(report.unwrap().remaining_replica_count, 0);
+        let later = get_replication(cluster, 0);
+        assert_eq!(later.set_change_count, earlier.set_change_count + 1);
+        assert_eq!(later.store_commit_count, earlier.store_commit_count);
+        assert!(latencies[latencies.len() - 1] < MAX_UNDISTURBED_LATENCY, "{latencies:?}");
+    });
+}
+
+/// With five servers, each replacement after the second needs a server that has been slow.
+#[test]
+fn owner_follows_noise_that_shifts_between_its_peers() {
+    run_seed(0, 5, 0, configure_server, async |cluster| {
+        let (client, _) = connect_owner(cluster).await;
+        for round in 0..7 {
+            let name = get_replication(cluster, 0).peers.remove(0);
+            let index = cluster.nodes.iter().position(|node| node.name == name).unwrap();
+            let commits = measure_commits(cluster, &client, 4);
+            run_with_periodic_stalls(cluster, index, STALL_PATTERNS[0], commits).await;
+            cluster.nodes[index].process.resume();
+            assert!(!get_replication(cluster, 0).peers.contains(&name), "round {round}");
+            measure_commits(cluster, &client, 30).await;
+        }
+    });
+}
+
+/// Neither peer is later than the other, and the next server on the ring has a few stalls too.
+#[test]
+fn two_peers_that_report_stalls_are_replaced_by_servers_that_report_none() {
+    run_configured_cluster(9, use_separate_domains_with_rebalancing, async |cluster| {
+        let (client, _) = connect_owner(cluster).await;
+        let cluster = &*cluster;
+        let members = cluster.store.list_all("cluster/members/", None).await.unwrap();
+        let find_index = |key: &str| {
+            let mut nodes = cluster.nodes.iter();
+            nodes.position(|node| key.contains(&format!("!{}!", node.name))).unwrap()
+        };
+        let ring = members.iter().map(|member| find_index(&member.key)).cycle();
+        let noisy_indexes = Vec::from_iter(ring.skip_while(|&index| index != 0).skip(1).take(3));
+        let stalls = noisy_indexes.iter().zip([200, 200, 1000]).map(|(&index, interval)| {
+            Box::pin(stall_server(cluster, index, 20, move || Duration::from_millis(interval)))
+        });
+        tokio::select! {
+            biased;
+            _ = measure_commits(cluster, &client, 10) => {}
+            (never, ..) = select_all(stalls) => match never {},
+        }
+        noisy_indexes.iter().for_each(|&index| cluster.nodes[index].process.resume());
+        let peers = get_replication(cluster, 0).peers;
+        let is_peer = |&index: &usize| peers.contains(&cluster.nodes[index].name);
+        assert!(peers.len() == 2 && !noisy_indexes.iter().any(is_peer), "{peers:?}");
+    });
+}
+
+#[test]
 fn peer_with_a_slow_disk_is_replaced() {
     run_configured_cluster(6, configure_server, async |cluster| {
         let (client, peer_index) = connect_owner(cluster).await;
-        // The latencies are log-uniform, so half of them exceed 7 ms.
-        let faults = DiskFaults { max_latency: Duration::from_millis(60), ..DiskFaults::default() };
+        let faults = DiskFaults { max_latency: Duration::from_millis(15), ..DiskFaults::default() };
         cluster.get_replica_file(peer_index).set_faults(faults);
         measure_commits(cluster, &client, 3).await;
         assert!(!get_replication(cluster, 0).peers.contains(&cluster.nodes[peer_index].name));
@@ -149,9 +214,9 @@ fn set_stays_if_the_owner_stalls_or_no_other_server_exists() {
 
 #[test]
 fn stalls_of_all_servers_cause_few_set_changes() {
-    // The last value limits the replacements. In 60 s, the backoff allows each of six owners four.
+    // The last value is the limit of replacements by six owners in 60 s.
     for (stall_milliseconds, max_interval, max_count) in
-        [(20, 2000, 0), (30, 140, 24), (300, 1400, 24)]
+        [(20, 2000, 0), (30, 140, 0), (300, 1400, 0)]
     {
         run_seed(0, 6, 0, configure_server, async |cluster| {
             let cluster = &*cluster;

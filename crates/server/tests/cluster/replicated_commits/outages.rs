@@ -83,6 +83,38 @@ fn entries_in_flight_and_the_next_entry_leave_the_write_buffer() {
     }
 }
 
+/// The small buffer evicts records, of which only the old replica has the first ones.
+#[test]
+fn commits_continue_in_an_outage_that_starts_during_a_change_of_the_set() {
+    for delay_milliseconds in (0..1200).step_by(40) {
+        run_seed(0, 4, 0, use_small_buffer, async |cluster| {
+            let client = connect_volume(cluster).await;
+            let name = get_replication(cluster).peers.remove(0);
+            let drain = cluster.nodes[0].call(async move |server| server.drain_server(&name).await);
+            let start_outage = async {
+                cluster.runtime.sleep(Duration::from_millis(delay_milliseconds)).await;
+                set_store_unavailable(cluster, true);
+            };
+            let commit = async {
+                for block in 0..500 {
+                    commit_without_stall(cluster, &client, block, create_block(block + 1).into())
+                        .await;
+                    cluster.sleep(0.01).await;
+                }
+                verify_blocks(&client, 500).await;
+                set_store_unavailable(cluster, false);
+            };
+            drop(futures::join!(drain, start_outage, commit));
+            cluster.wait_until(async || get_replication(cluster).set_change_count == 2).await;
+            verify_blocks(&client, 500).await;
+            let peer = get_replication(cluster).peers.remove(0);
+            let index = cluster.nodes.iter().position(|node| node.name == peer).unwrap();
+            cluster.kill_node(0);
+            verify_takeover(cluster, index, 500).await;
+        });
+    }
+}
+
 #[test]
 fn replicated_overwrites_continue_in_an_outage() {
     run_configured_cluster(3, use_small_dirty_block_budget, async |cluster| {
@@ -190,7 +222,9 @@ fn write_after_an_outage_is_stored_within_half_a_second() {
 }
 
 /// Returns a client that has committed 100 blocks, and the task of its gateway.
-async fn attach_gateway_and_commit(cluster: &Cluster) -> (Client, snapdisk_runtime::Task<()>) {
+pub(super) async fn attach_gateway_and_commit(
+    cluster: &Cluster,
+) -> (Client, snapdisk_runtime::Task<()>) {
     drop(connect_volume(cluster).await);
     let network = cluster.network.get_host_network("gateway");
     let config = GatewayConfig::new(VOLUME, vec!["server-0".into()], "gateway");
