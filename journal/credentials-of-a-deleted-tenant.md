@@ -46,3 +46,14 @@ If the restored volume belongs to that tenant, a credential has only a name and 
 | Add the revocation | It locks running hosts out. It stays the rule for a local tenant that was created after the revocation, as in a disaster recovery. |
 | Omit it | The deleted customer can read the restored volume. |
 | **Refuse the restore before any change, and name the entry** | Chosen for an older local tenant. It costs one command (`restore_into_a_tenant_that_precedes_its_revocation_is_refused`). |
+
+**Beyond 1,000 revoked names** only the record showed that a name had been used, so its loss or a restore from a backup let the old credentials cover the next tenant.
+
+| Option | Verdict |
+|---|---|
+| No cap | Each server reads the names every 2 s, and at 10,000 no credential could be revoked. |
+| A fixed number of entries, each for the names with one hash | With many deletions, each new tenant would take a revoked name. |
+| **An empty marker with the time of the deletion** | Chosen. Only a creation of that name reads it, and then revokes until that time. |
+
+A backup has the markers and the deleted records, and a restore creates a marker for each name without a local record. That costs one LIST in a creation and in a backup. The loss of both objects remains undetected, and so does that of a record
+which the previous release has deleted. The tests are `deleted_tenant_stays_revoked_among_1000_revoked_names_after_the_loss_of_its_record` and `restored_clusters_keep_the_time_of_a_tenants_deletion`.

@@ -19,7 +19,7 @@ use crate::inspection::{InspectedRecord, RecordInspector};
 use crate::location::{Access, LocationClient};
 use crate::tasks::copy::CopyTask;
 use crate::tasks::scan::{ScanTask, ScannedVolume};
-use crate::tenants::read_quotas;
+use crate::tenants::read_tenants;
 use crate::volume_listing::list_all_volumes;
 
 /// Each further attempt requires that another request has completed or ended the run.
@@ -126,7 +126,7 @@ impl Coordinator<'_> {
         let scan = self.scan_volumes().await?;
         let Copies { entries, transferred_bytes, mut problems } =
             self.copy_volumes(&catalog, run, scan).await?;
-        let tenants = read_quotas(context, &entries, self.names.is_empty(), &mut problems).await?;
+        let tenants = read_tenants(context, &entries, self.names.is_empty(), &mut problems).await?;
         if !problems.is_empty() && !self.request.omit_failed {
             // A prune may have deleted the objects of an ended run, which then caused the problems.
             let is_open = location.read_catalog().await?.is_run_open(run);
@@ -154,7 +154,8 @@ impl Coordinator<'_> {
             settings,
             is_retention_unknown: settings_source.is_retention_unknown(),
             volumes,
-            tenants,
+            tenants: tenants.quotas,
+            deleted_tenants: tenants.deletions,
             backup: Some(backup.clone()),
             start: Some(catalog.get_attempt_start()),
             omitted_volumes: problems,

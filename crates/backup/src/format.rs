@@ -125,6 +125,9 @@ pub struct Index {
     pub volumes: Vec<IndexEntry>,
     /// Each tenant's quotas: the number of its volumes, and the sum of their sizes.
     pub tenants: BTreeMap<String, (Option<u64>, Option<u64>)>,
+    /// The deleted tenants, each with a time in Unix milliseconds that its credentials precede.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub deleted_tenants: BTreeMap<String, u64>,
     /// The backup's entry, for a rebuild of the catalog.
     #[serde(default)]
     pub backup: Option<Backup>,

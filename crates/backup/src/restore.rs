@@ -71,6 +71,7 @@ pub async fn restore_backup<F: Future<Output = Result<Vec<String>, ApiError>>>(
         let reading = read_settings(context, &location, &selection, &pending, names.is_empty());
         let settings = location.run_until_outage(reading).await?;
         restorer.report.skipped_settings = apply_settings(settings).await?;
+        crate::tenants::mark_deleted_tenants(context, &selection).await?;
     }
     crate::tenants::create_missing_tenants(
         context,

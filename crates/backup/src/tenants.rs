@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use snapdisk_api::{CatalogError, Problem, RequestId};
-use snapdisk_catalog::tenants::{QuotaChange, create_tenant};
+use snapdisk_catalog::tenants::{
+    QuotaChange, create_deletion_marker, create_tenant, list_deletion_markers,
+};
 use snapdisk_format::VolumeId;
 use snapdisk_format::tenant::{TENANTS_PREFIX, TenantRecord, get_tenant_key};
 use snapdisk_records::{ObjectError, read_record, read_required_record};
@@ -16,19 +18,27 @@ use crate::list::Selection;
 
 const MAX_CONCURRENT_TENANTS: usize = 64;
 
+pub(crate) struct Tenants {
+    /// See [`crate::format::Index::tenants`].
+    pub quotas: BTreeMap<String, (Option<u64>, Option<u64>)>,
+    /// See [`crate::format::Index::deleted_tenants`].
+    pub deletions: BTreeMap<String, u64>,
+}
+
 /// Returns the quotas of the tenants of `entries` or, with `has_all_tenants`, of all tenants. Adds
 /// each whose record is lost or corrupt to `problems`, since a restore would give it no quota.
-pub(crate) async fn read_quotas(
+pub(crate) async fn read_tenants(
     context: &Context,
     entries: &BTreeMap<VolumeId, IndexEntry>,
     has_all_tenants: bool,
     problems: &mut Vec<Problem>,
-) -> Result<BTreeMap<String, (Option<u64>, Option<u64>)>, ObjectError> {
-    let mut names = BTreeSet::new();
+) -> Result<Tenants, ObjectError> {
+    let (mut names, mut deletions) = (BTreeSet::new(), BTreeMap::new());
     for entry in entries.values() {
         names.extend(entry.tenant.clone());
     }
     if has_all_tenants {
+        deletions = list_deletion_markers(&context.store, None).await?;
         for object in context.store.list_all(TENANTS_PREFIX, None).await?.iter() {
             names.extend(object.key.strip_prefix(TENANTS_PREFIX).map(str::to_owned));
         }
@@ -42,8 +52,13 @@ pub(crate) async fn read_quotas(
     let mut quotas = BTreeMap::new();
     while let Some((name, record)) = records.next().await {
         match record {
-            Ok(record) if record.is_deleted => {}
+            Ok(record) if record.is_deleted => {
+                // A deletion by the previous release has no marker, and its record has no time.
+                let now = context.runtime.get_unix_time().as_millis() as u64;
+                deletions.entry(name).or_insert(now);
+            }
             Ok(record) => {
+                deletions.remove(&name);
                 quotas.insert(name, (record.max_volume_count, record.max_size_bytes));
             }
             Err(error) if error.is_damage() => {
@@ -52,7 +67,22 @@ pub(crate) async fn read_quotas(
             Err(error) => return Err(error),
         }
     }
-    Ok(quotas)
+    Ok(Tenants { quotas, deletions })
+}
+
+/// Makes a later creation of one of the backup's deleted tenants revoke that tenant's credentials.
+pub(crate) async fn mark_deleted_tenants(
+    context: &Context,
+    selection: &Selection,
+) -> Result<(), ObjectError> {
+    let mark_if_missing = |(name, unix_milliseconds): (String, u64)| async move {
+        match context.store.get(&get_tenant_key(&name)).await? {
+            Some(_) => Ok(()),
+            None => create_deletion_marker(&context.store, &name, unix_milliseconds).await,
+        }
+    };
+    let marks = stream::iter(selection.index.deleted_tenants.clone()).map(mark_if_missing);
+    marks.buffered(MAX_CONCURRENT_TENANTS).try_collect().await
 }
 
 /// Creates the tenants of the `pending` volumes or, with `has_all_tenants`, all of the backup's. An

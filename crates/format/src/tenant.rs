@@ -11,6 +11,7 @@ use crate::envelope::Record;
 use crate::manifest::{IoTotals, Label, Manifest};
 
 pub const TENANTS_PREFIX: &str = "tenants/";
+const DELETION_MARKER_PREFIX: &str = "tenant-deletions/";
 const TENANT_INDEX_PREFIX: &str = "tenant-index/";
 const LABEL_INDEX_PREFIX: &str = "labels/";
 
@@ -75,6 +76,20 @@ pub struct Reservation {
 
 pub fn get_tenant_key(tenant: &str) -> String {
     format!("{TENANTS_PREFIX}{tenant}")
+}
+
+/// `None` stands for all tenants.
+pub fn get_deletion_marker_prefix(tenant: Option<&str>) -> String {
+    tenant.map_or(DELETION_MARKER_PREFIX.to_owned(), |it| format!("{DELETION_MARKER_PREFIX}{it}/"))
+}
+
+pub fn get_deletion_marker_key(tenant: &str, unix_milliseconds: u64) -> String {
+    format!("{}{unix_milliseconds}", get_deletion_marker_prefix(Some(tenant)))
+}
+
+pub fn parse_deletion_marker_key(key: &str) -> Option<(&str, u64)> {
+    let (tenant, time) = key.strip_prefix(DELETION_MARKER_PREFIX)?.split_once('/')?;
+    Some((tenant, time.parse().ok()?))
 }
 
 pub fn get_tenant_index_prefix(tenant: &str) -> String {

@@ -53,10 +53,26 @@ impl TenantOperations {
             let revocation = self.revoke_credentials(&name, unix_milliseconds, usize::MAX);
             Box::pin(revocation).await.map_err(ApiError::into_catalog_error)
         };
+        Box::pin(self.revoke_marked_credentials(&name)).await?;
         let state =
             tenants::create_tenant_with(runtime, store, request_id, &name, quota, revoke).await?;
         Box::pin(self.wait_for_revocations(&name)).await?;
         Ok(describe_tenant(&name, &state))
+    }
+
+    /// Covers a deletion of `tenant` whose record is lost, or is in another cluster.
+    async fn revoke_marked_credentials(&self, tenant: &str) -> Result<(), ApiError> {
+        validate_name("tenant", tenant)?;
+        if self.node.authenticator.is_some() {
+            let mut deletions =
+                tenants::list_deletion_markers(&self.node.store, Some(tenant)).await?;
+            if let Some(unix_milliseconds) = deletions.remove(tenant)
+                && self.find_listed_tenant(tenant.to_owned()).await?.is_none()
+            {
+                self.revoke_credentials(tenant, unix_milliseconds, usize::MAX).await?;
+            }
+        }
+        Ok(())
     }
 
     /// If `tenant` has a revocation, waits for the other servers' next read of the settings.
@@ -72,25 +88,20 @@ impl TenantOperations {
     }
 
     /// Revokes the credentials of `tenant` that were issued until `unix_milliseconds`, unless the
-    /// cluster has no credentials, or has `max_name_count` revoked names.
+    /// cluster has no credentials. With `max_name_count` revoked names, it leaves that to the name's reuse.
     async fn revoke_credentials(
         &self,
         tenant: &str,
         unix_milliseconds: u64,
         max_name_count: usize,
     ) -> Result<(), ApiError> {
-        let Node { runtime, authenticator, .. } = &*self.node;
+        let Node { runtime, store, authenticator, .. } = &*self.node;
         if authenticator.is_none() {
             return Ok(());
         }
         let revoked_names = self.cluster_settings.get_settings().await?.revoked_credentials;
         if revoked_names.len() >= max_name_count {
-            tracing::warn!(
-                tenant,
-                max_name_count,
-                "too many revoked names to add a deleted tenant"
-            );
-            return Ok(());
+            return Ok(tenants::create_deletion_marker(store, tenant, unix_milliseconds).await?);
         }
         let mut replaced_times =
             list_tenant_revocations(&revoked_names.into_iter().collect(), tenant);

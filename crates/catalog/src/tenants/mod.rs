@@ -10,6 +10,7 @@
 //! and repeated requests charge nothing twice.
 
 mod administration;
+mod deletion_markers;
 mod ledger;
 mod request;
 mod transaction;
@@ -18,6 +19,7 @@ pub use administration::{
     QuotaChange, TenantState, create_tenant, create_tenant_with, delete_tenant, read_tenant_state,
     update_tenant,
 };
+pub use deletion_markers::{create_deletion_marker, list_deletion_markers};
 pub use ledger::{QuotaLedger, QuotaRouter};
 pub use request::{PendingChange, QuotaDecision, QuotaRequest};
 pub(crate) use transaction::check_creation_quota;

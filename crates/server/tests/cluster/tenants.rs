@@ -510,6 +510,24 @@ fn restore_into_a_tenant_that_precedes_its_revocation_is_refused() {
 }
 
 #[test]
+fn restored_clusters_keep_the_time_of_a_tenants_deletion() {
+    run_cluster(1, async |cluster| {
+        cluster.create_tenant(0, 0).await;
+        let delete = async |it: Server| it.tenants.delete_tenant(RequestId(1), "acme").await;
+        cluster.nodes[0].call(delete).await.unwrap();
+        cluster.create_volume("a").await;
+        for _ in 0..2 {
+            let backup = Some(cluster.back_up_all().await.id);
+            cluster.replace_cluster().await;
+            let request = RestoreBackupRequest { backup, ..Default::default() };
+            cluster.request_restore(request).await.unwrap();
+            let deletions = snapdisk_catalog::tenants::list_deletion_markers(&cluster.store, None);
+            assert_eq!(Vec::from_iter(deletions.await.unwrap().into_keys()), ["acme"]);
+        }
+    });
+}
+
+#[test]
 fn label_that_is_set_again_has_one_entry() {
     run_cluster(1, async |cluster| {
         cluster.create_tenant(0, 0).await;

@@ -305,9 +305,7 @@ async fn lost_manifests_neither_hide_a_tenants_snapshots_nor_reveal_another_tena
     assert!(!text.contains("has no access"), "{text}");
 }
 
-/// An open bug: the deletion adds no revocation, so only the lost record shows that the name was used.
 #[tokio::test]
-#[should_panic(expected = "the credential of a deleted tenant covers its successor")]
 async fn deleted_tenant_stays_revoked_among_1000_revoked_names_after_the_loss_of_its_record() {
     let cluster = start_tenant_cluster().await;
     let options: String = (0..1000).map(|index| format!(" --revoke host-{index}")).collect();
