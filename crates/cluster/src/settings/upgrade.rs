@@ -32,6 +32,8 @@ use crate::settings::record::ClusterRecordCache;
 const MAX_CONCURRENT_REWRITE_COUNT: usize = 32;
 /// A manifest that the store withholds delays the activation for this long, and is rewritten later.
 const REWRITE_TIMEOUT: Duration = Duration::from_secs(5);
+/// After a store outage, a running server has this long to rejoin, however long it was absent before.
+const REJOIN_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_REWRITE_BACKOFF: Duration = Duration::from_secs(3600);
 
 #[derive(Debug, thiserror::Error)]
@@ -49,6 +51,12 @@ enum OutdatedServers {
     /// All are fenced, but at least one may only be paused or partitioned.
     Unreachable,
     Stopped,
+}
+
+/// The time with a lease since an outdated server last ran. None can rejoin during a store outage.
+struct AbsenceTimer {
+    elapsed: Duration,
+    updated_at: Instant,
 }
 
 /// Polls the cluster record, and activates the format version.
@@ -81,11 +89,12 @@ impl FormatUpgrader {
 
     /// Keeps this server's copy of the cluster record current, and upgrades the format.
     pub(crate) async fn follow_cluster_record(self: Arc<Self>) {
-        let mut last_running_at = self.node.runtime.now();
+        let mut absence =
+            AbsenceTimer { elapsed: Duration::ZERO, updated_at: self.node.runtime.now() };
         loop {
             let record = self.cluster_record.get_latest();
             let result = if record.format_version < FORMAT_VERSION && !is_announced(&record) {
-                self.try_upgrade(&mut last_running_at).await
+                self.try_upgrade(&mut absence).await
             } else {
                 self.cluster_record.refresh().await.map(drop).map_err(Into::into)
             };
@@ -113,14 +122,14 @@ impl FormatUpgrader {
         self.newer_format.wait_for(|error| error.clone()).await
     }
 
-    async fn try_upgrade(&self, last_running_at: &mut Instant) -> Result<(), UpgradeError> {
-        if !self.have_outdated_servers_left(last_running_at).await? {
+    async fn try_upgrade(&self, absence: &mut AbsenceTimer) -> Result<(), UpgradeError> {
+        if !self.have_outdated_servers_left(absence).await? {
             return Ok(());
         }
         raise_layout_version(&self.node.store, FORMAT_VERSION).await?;
         // No older server can start from here on. One that has just read the layout joins now.
         self.node.runtime.sleep(self.node.config.member_refresh_interval).await;
-        if self.have_outdated_servers_left(last_running_at).await? {
+        if self.have_outdated_servers_left(absence).await? {
             let version = FrameVersion { number: FORMAT_VERSION, is_announced: true };
             self.node.store.raise_frame_version(version);
             let announce = |record: &mut ClusterRecord| {
@@ -186,17 +195,21 @@ impl FormatUpgrader {
 
     async fn have_outdated_servers_left(
         &self,
-        last_running_at: &mut Instant,
+        absence: &mut AbsenceTimer,
     ) -> Result<bool, ObjectError> {
         let started_at = self.node.runtime.now();
         let servers = self.find_outdated_servers().await?;
+        let lease_start = self.node.get_latest_engine().get_lease_start();
         if servers == OutdatedServers::Running {
-            *last_running_at = self.node.runtime.now();
+            *absence =
+                AbsenceTimer { elapsed: Duration::ZERO, updated_at: self.node.runtime.now() };
+        } else if let Some(lease_start) = lease_start {
+            absence.elapsed += started_at - lease_start.max(absence.updated_at);
+            absence.updated_at = started_at;
         }
-        // No server can rejoin during a store outage, so only time with a lease counts.
         let timeout = self.node.config.outdated_server_timeout;
-        let has_timed_out = (self.node.get_latest_engine().get_lease_start())
-            .is_some_and(|lease_start| lease_start.max(*last_running_at) + timeout <= started_at);
+        let has_timed_out = absence.elapsed >= timeout
+            && lease_start.is_some_and(|start| start + timeout.min(REJOIN_TIMEOUT) <= started_at);
         Ok(servers == OutdatedServers::Stopped || has_timed_out)
     }
 
