@@ -152,10 +152,17 @@ impl ControlSocket {
     }
 
     pub async fn accept_reload(&self) -> ReloadRequest {
+        self.accept_reload_after(None).await
+    }
+
+    /// The first ping gets `failure`, which fails the `snapdisk reload` that has started this program.
+    pub async fn accept_reload_after(&self, mut failure: Option<HostError>) -> ReloadRequest {
         loop {
             match self.accept_command().await {
                 Ok((RELOAD_COMMAND, stream)) => return ReloadRequest(stream),
-                Ok(_) => {}
+                Ok((_, stream)) => {
+                    drop(failure.take().map(|it| stream.try_write(it.to_string().as_bytes())))
+                }
                 Err(_) => sleep(RETRY_DELAY).await,
             }
         }

@@ -21,6 +21,8 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_PROBE_COUNT: usize = 128;
 /// Bounds the time for which a reload waits for the attaches that have begun. No client is paused yet.
 const ATTACH_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bounds the time for which a reload's outcome waits for a resume, which can stall for a whole outage.
+const RESUME_TIMEOUT: Duration = Duration::from_secs(3);
 /// What the reload of an attachment needs beyond its own descriptors: the duplicate of its socket, a
 /// lock, and the files and connections of its resume.
 const RELOAD_DESCRIPTORS_PER_ATTACHMENT: u64 = 4;
@@ -68,6 +70,22 @@ impl Agent {
         for slot in self.list_slots() {
             slot.status.wait_until(is_known).await;
         }
+    }
+
+    /// Fails if the resume of one of the attachments `names` fails within [`RESUME_TIMEOUT`].
+    pub(crate) async fn wait_for_resumes(&self, names: &[String]) -> Result<()> {
+        let (deadline, mut failures) = (Instant::now() + RESUME_TIMEOUT, Vec::new());
+        for slot in self.list_slots() {
+            let name = slot.status.lock().registration.name.clone();
+            if names.contains(&name) {
+                let wait = slot.status.wait_until(|it| !matches!(it.phase, Phase::Resuming { .. }));
+                timeout_at(deadline, wait).await.ok();
+                if let Phase::Ended(Err(error)) = &slot.status.lock().phase {
+                    failures.push((name, HostError::ReloadRefused(error.message.clone())));
+                }
+            }
+        }
+        HostError::check_batch("resume", failures)
     }
 
     /// A stalled kernel device is left out, since the driver resends its requests as after a crash.

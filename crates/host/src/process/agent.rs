@@ -51,6 +51,7 @@ pub async fn run_agent<F: Future<Output = io::Result<()>>>(
     let panics = PanicHistory::read_from_environment();
     let suspended_names = panics.list_suspended_attachments();
     panics.restart_on_panic(agent.clone());
+    let inherited_names = Vec::from_iter(inheritances.keys().cloned());
     agent.resume_attachments(inheritances, &suspended_names)?;
     let describe = || format!("cannot serve {}", listen_path.display());
     let listener = duplicate_listener(&socket).and_then(|it| UnixListener::from_std(it.into()));
@@ -58,7 +59,7 @@ pub async fn run_agent<F: Future<Output = io::Result<()>>>(
     let run_until_stopped = async {
         let signal = tokio::select! {
             signal = signals.wait_for_signal() => signal,
-            never = handle_reloads(&agent, &control, &socket) => match never {},
+            never = handle_reloads(&agent, &control, &socket, &inherited_names) => match never {},
         };
         tokio::select! {
             result = stop_agent(&agent, signal) => result,
@@ -84,11 +85,17 @@ async fn stop_agent(agent: &Agent, signal: Signal) -> Result<()> {
     Ok(())
 }
 
-async fn handle_reloads(agent: &Agent, control: &ControlSocket, socket: &SocketFile) -> Infallible {
+async fn handle_reloads(
+    agent: &Agent,
+    control: &ControlSocket,
+    socket: &SocketFile,
+    inherited_names: &[String],
+) -> Infallible {
     // The first answer on `control` completes the `snapdisk reload` that has started this program.
     agent.wait_for_control_sockets().await;
+    let mut failure = agent.wait_for_resumes(inherited_names).await.err();
     loop {
-        let request = control.accept_reload().await;
+        let request = control.accept_reload_after(failure.take()).await;
         let Err(error) = reload_program(agent, socket).await;
         request.report_failure(&error);
     }

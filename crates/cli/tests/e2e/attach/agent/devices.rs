@@ -243,3 +243,17 @@ async fn host_free_spares_a_resuming_device_whose_state_it_does_not_see() {
     cluster.servers[0].process.resume();
     guest.run_script("dd if=/dev/nbd0 of=/dev/null bs=4K count=1 iflag=direct status=none").await;
 }
+
+#[tokio::test]
+async fn reload_fails_if_an_attachment_cannot_disable_its_scheduler() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    start_agent(&guest, &cluster, "").await;
+    let device = attach_device(&guest, "work").await;
+    let script = format!(
+        "echo mq-deadline >/sys/block/$(basename {device})/queue/scheduler
+        mount -o remount,bind,ro /sys; snapdisk reload"
+    );
+    let output = guest.try_run_script(&script).await;
+    assert!(output.exit_code == 1 && output.text.contains("queue/scheduler"), "{output:?}");
+}
