@@ -8,8 +8,9 @@ use std::time::Duration;
 use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{Epoch, LogId, VolumeId};
+use snapdisk_log::fence::AWAITED_SERVERS_MESSAGE;
 use snapdisk_records::{Versioned, read_manifest};
-use snapdisk_runtime::{Backoff, Instant};
+use snapdisk_runtime::{Backoff, Instant, TimeoutError, Watch};
 use snapdisk_volume::volume::Volume;
 
 use crate::error::OwnerError;
@@ -136,12 +137,25 @@ impl VolumeRouter {
             let request = request.clone();
             async move { self.execute_at(&location, id, request).await }
         };
-        let mut last_cause = String::new();
-        let routing = self.route_with_cause(id, manifest, if_ownerless, execute, &mut last_cause);
-        let result = self.node.runtime.timeout(self.node.config.request_timeout, routing).await;
+        let last_cause = Watch::default();
+        let routing = self.route_with_cause(id, manifest, if_ownerless, execute, &last_cause);
+        let (runtime, timeout) = (&self.node.runtime, self.node.config.request_timeout);
+        // The CLI's last attempt ends before `timeout`, and only this error names the awaited servers.
+        let wait_for_timeout = async {
+            runtime.sleep(timeout / 2).await;
+            let wait = last_cause.wait_until(|cause| cause.contains(AWAITED_SERVERS_MESSAGE));
+            let is_early = runtime.timeout(timeout / 2, wait).await.is_ok();
+            TimeoutError(if is_early { timeout / 2 } else { timeout })
+        };
+        let result = tokio::select! {
+            biased;
+            result = routing => Ok(result),
+            error = wait_for_timeout => Err(error),
+        };
         result.map_err(|timeout| {
+            let last_cause = last_cause.lock();
             let separator = if last_cause.is_empty() { "" } else { ": " };
-            let message = format!("the request to volume {id} {timeout}{separator}{last_cause}");
+            let message = format!("the request to volume {id} {timeout}{separator}{}", *last_cause);
             ApiError::new(ErrorCode::Unavailable, message)
         })?
     }
@@ -156,7 +170,7 @@ impl VolumeRouter {
         if_ownerless: IfOwnerless,
         attempt: impl Fn(VolumeLocation) -> F,
     ) -> Result<Routed<T>, ApiError> {
-        self.route_with_cause(id, manifest, if_ownerless, attempt, &mut String::new()).await
+        self.route_with_cause(id, manifest, if_ownerless, attempt, &Watch::default()).await
     }
 
     /// Like [`Self::route`], and stores the cause of each retry in `last_cause`.
@@ -166,7 +180,7 @@ impl VolumeRouter {
         manifest: Option<Versioned<Manifest>>,
         if_ownerless: IfOwnerless,
         attempt: impl Fn(VolumeLocation) -> F,
-        last_cause: &mut String,
+        last_cause: &Watch<String>,
     ) -> Result<Routed<T>, ApiError> {
         let mut state = RouteState {
             id,
@@ -184,7 +198,7 @@ impl VolumeRouter {
                 Err(OwnerError::Retry(cause)) => {
                     self.node.runtime.mark_coverage("route_retried");
                     tracing::debug!(volume = %id, cause, "routing a request again");
-                    *last_cause = cause;
+                    last_cause.update(|last_cause| *last_cause = cause);
                 }
             }
             if let Some(watch) = state.suspect.clone() {

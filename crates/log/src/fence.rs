@@ -30,11 +30,15 @@ pub enum FencePurpose {
     MarkReplacement,
 }
 
+/// Identifies [`FenceError::AwaitingServers`] in the answers of other servers, which carry only its text.
+pub const AWAITED_SERVERS_MESSAGE: &str =
+    "the volume's previous owner may still be serving it, and none of these servers answers";
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FenceError {
     #[error(
-        "the volume's previous owner may still be serving it, and none of these servers answers: \
-         {}; start one of them, or stop one for good and run `snapdisk declare-lost` with its name",
+        "{AWAITED_SERVERS_MESSAGE}: {}; start one of them, or stop one for good and run \
+         `snapdisk declare-lost` with its name",
         .0.join(", ")
     )]
     AwaitingServers(Vec<String>),
