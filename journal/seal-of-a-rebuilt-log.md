@@ -38,6 +38,15 @@ In a rebuilt log, such an object now counts as a seal beside a longer copy only 
 **What remains.** If the store loses the state and both objects of the last entry, nothing shows the number. `rebuilt_log_is_sealed_after_the_loss_of_its_last_entry_and_its_copy`
 is expected to fail. An owner of the previous release still trims all of its entries.
 
+No rule of the takeover alone can seal that log. A commit that takes one round trip creates a new key, and is stopped only by a seal under that key. Two idle owners, one at entry 3 and one at entry 300, leave the same
+bucket once those three objects are lost, and a takeover can seal only finitely many keys. Further witnesses only raise the number of objects that must be lost. These options remain, and none was built:
+
+| Option | Effect | Cost |
+|---|---|---|
+| Confirm each commit by the peer set after its PUTs | It ends the loss for a server with peers. | Each flush waits for its slowest peer, or for a second round trip to the store. |
+| Commit by a CAS on one of a fixed set of keys | A lost key fails the commit, and a takeover can seal all of them. | A new log format. |
+| If a log that had entries lists none, `volume recover` requires the owner's exit or `declare-lost`; otherwise also seal the numbers after the first gap | It covers the loss of a bounded number of last entries. | An operator's command in that case, and `declare-lost` must learn to record it for a log without a replica set. |
+
 **Tests.** `damaged_logs/replaced_owner.rs`, the simulator's round `lose_state_of_paused_owner`, and the mutations `last-entry-trimmed` and `gap-of-rebuilt-log-not-sealed`.
 The round's first version detected neither: its last reader used the bare name, which is refused after a recovery, and so ended the round without a check. Few seeds reach the round, so the store monitor
 also checks the first rule in each log state.

@@ -50,6 +50,8 @@ pub enum Feature {
     GatewayIdleTime,
     /// [`crate::manifest::LatestAttachment::content_salt`].
     ContentSalt,
+    /// [`crate::manifest::Attachment::reported_flush_count`].
+    FlushReports,
 }
 
 /// A request needs a [`Feature`] whose format version the cluster has not activated.
@@ -100,7 +102,7 @@ impl Feature {
             Self::Tenants => 4,
             Self::LabeledUpdates => 5,
             Self::Handover => 4,
-            Self::GatewayIdleTime | Self::ContentSalt => 5,
+            Self::GatewayIdleTime | Self::ContentSalt | Self::FlushReports => 5,
             Self::EarlierHandovers | Self::ReversibleExpiry => 5,
         }
     }

@@ -272,9 +272,15 @@ impl<C: Completion> QueuedDevice<C> {
         self.handover_gate.set_closed(is_incoming);
     }
 
-    pub(crate) fn get_write_idle_time(&self) -> Option<Duration> {
-        let write_time = self.queue.lock().get_write_time();
-        write_time.map(|time| self.runtime.now() - time)
+    pub(crate) fn create_heartbeat(
+        &self,
+        size_bytes: u64,
+        is_idle: bool,
+        is_first: bool,
+    ) -> Command {
+        let queue = self.queue.lock();
+        let write_time = queue.get_write_time().filter(|_| is_first);
+        queue.create_heartbeat(size_bytes, is_idle, write_time.map(|it| self.runtime.now() - it))
     }
 
     /// Waits for the next command, and returns it with its payload. Cancel-safe.
@@ -288,6 +294,10 @@ impl<C: Completion> QueuedDevice<C> {
             while !writer.is_full()
                 && let Some((command, payload)) = queue.take_command()
             {
+                if command == Command::Detach {
+                    // The detach stores the volume's counts.
+                    writer.push_frame(&queue.create_heartbeat(0, false, None), Bytes::new());
+                }
                 writer.push_frame(&command, payload);
             }
             (!writer.is_empty()).then_some(())

@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use snapdisk_block::{BlockError, BlockResult, Completion, Output, Query, QueryKind};
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_protocol::gateway::{
-    Answer, Call, Command, Event, Export, FrameReader, FrameWriter, GATEWAY_HEARTBEAT_INTERVAL,
-    Opened, Refusal,
+    Answer, Call, Event, Export, FrameReader, FrameWriter, GATEWAY_HEARTBEAT_INTERVAL, Opened,
+    Refusal,
 };
 use snapdisk_runtime::{BatchLimiter, Connection, Runtime};
 
@@ -120,14 +120,13 @@ async fn send_commands(
                 // The first one precedes the replay.
                 let is_first = std::mem::replace(&mut exported_size_bytes, size_bytes) == 0;
                 size_change.set(context.device.wait_for_exported_size(size_bytes));
-                let write_idle_time = context.device.get_write_idle_time().filter(|_| is_first);
-                let command = Command::Heartbeat { exported_size_bytes, is_idle, write_idle_time };
+                let command = context.device.create_heartbeat(size_bytes, is_idle, is_first);
                 writer.push_frame(&command, Bytes::new());
             }
             () = context.device.fill_batch(&mut writer) => {}
             () = &mut heartbeat => {
                 is_idle = context.device.is_idle();
-                let command = Command::Heartbeat { exported_size_bytes, is_idle, write_idle_time: None };
+                let command = context.device.create_heartbeat(exported_size_bytes, is_idle, false);
                 writer.push_frame(&command, Bytes::new());
                 heartbeat = context.runtime.sleep_aligned(GATEWAY_HEARTBEAT_INTERVAL);
             }
@@ -266,14 +265,7 @@ mod tests {
                     drop(socket_link.lock().take_if(|_| is_cancelled));
                 });
                 let mut writer = FrameWriter::new(Box::new(socket));
-                writer.push_frame(
-                    &Command::Heartbeat {
-                        exported_size_bytes: 0,
-                        is_idle: false,
-                        write_idle_time: None,
-                    },
-                    Bytes::new(),
-                );
+                writer.push_frame(&device.create_heartbeat(0, false, false), Bytes::new());
                 let (link_runtime, link_device) = (runtime.clone(), device.clone());
                 let send =
                     async move { drop(send_backlog(&link_runtime, link_device, writer).await) };

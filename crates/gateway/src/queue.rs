@@ -16,11 +16,12 @@
 //!   restarts its stall timeout.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_block::{BlockError, Completion, Output, Query, QueryKind, Write, WriteKind};
 use snapdisk_format::manifest::{GatewayPosition, WriteHash};
-use snapdisk_protocol::gateway::{Command, Progress, QueryId};
+use snapdisk_protocol::gateway::{Command, MAX_UNANSWERED_QUERY_COUNT, Progress, QueryId};
 use snapdisk_runtime::Instant;
 
 use crate::error::GatewayError;
@@ -80,6 +81,7 @@ struct LinkCursor {
     applied_number: u64,
     flushed_write_number: u64,
     next_query: QueryId,
+    unanswered_query_count: usize,
     /// The last write of the replay, until `FinishReplay` is sent.
     replay_end: Option<u64>,
     last_replayed_number: u64,
@@ -121,6 +123,8 @@ pub(crate) struct RequestQueue<C> {
     buffer_full_since: Option<Tick>,
     /// When the detach began. From then on, and after a failure, new requests fail.
     closed_at: Option<Tick>,
+    /// The flushes and FUA writes of the clients.
+    client_flush_count: u64,
     ring: Option<WriteRing>,
     /// The arrival of the last write. Before a handover, the last time at which the kernel device had
     /// no write. It outlasts the process, and lets an owner order the writes of the two gateways.
@@ -155,6 +159,7 @@ impl<C: Completion> RequestQueue<C> {
             last_activity: (0, 0),
             buffer_full_since: None,
             closed_at: None,
+            client_flush_count: 0,
             ring: None,
             write_time: None,
             is_incoming: false,
@@ -205,6 +210,17 @@ impl<C: Completion> RequestQueue<C> {
         self.flush_all_writes(None);
     }
 
+    /// `write_idle_time` is only for the first command of a link.
+    pub fn create_heartbeat(
+        &self,
+        exported_size_bytes: u64,
+        is_idle: bool,
+        write_idle_time: Option<Duration>,
+    ) -> Command {
+        let flush_count = Some(self.client_flush_count);
+        Command::Heartbeat { exported_size_bytes, is_idle, write_idle_time, flush_count }
+    }
+
     pub fn get_write_time(&self) -> Option<Instant> {
         self.write_time
     }
@@ -225,6 +241,7 @@ impl<C: Completion> RequestQueue<C> {
             self.unflushed_bytes as u64 >= charge.allowance_bytes / FLUSHES_PER_ALLOWANCE
         });
         let is_fua = write.is_fua;
+        self.client_flush_count += u64::from(is_fua);
         let (write_completion, flush_completion) =
             if is_fua { (None, Some(completion)) } else { (Some(completion), None) };
         let arrival = self.tick;
@@ -266,6 +283,7 @@ impl<C: Completion> RequestQueue<C> {
         if self.closed_at.is_some() {
             return completion.complete(Err(BlockError::Io));
         }
+        self.client_flush_count += 1;
         self.flush_all_writes(Some(completion));
     }
 
@@ -369,6 +387,7 @@ impl<C: Completion> RequestQueue<C> {
             self.cursor.replay_end = None;
             Command::FinishReplay
         } else if self.cursor.replay_end.is_none()
+            && self.cursor.unanswered_query_count < MAX_UNANSWERED_QUERY_COUNT
             && let Some((&id, pending)) = self.queries.range(self.cursor.next_query..).next()
             && let is_overtaking = pending.write_number > self.cursor.write_number
             && (!is_overtaking || self.cursor.overtaking_bytes < MAX_OVERTAKING_BYTES)
@@ -379,6 +398,7 @@ impl<C: Completion> RequestQueue<C> {
                 self.cursor.overtaking_bytes += reply_bytes.max(MIN_REQUEST_BYTES);
             }
             self.cursor.next_query = id + 1;
+            self.cursor.unanswered_query_count += 1;
             Command::Query { id, query: pending.query }
         } else if self.is_incoming {
             return None;
@@ -523,6 +543,7 @@ impl<C: Completion> RequestQueue<C> {
     /// Removes an answered query, for the caller to complete.
     pub fn take_query(&mut self, id: QueryId) -> Option<(Query, C)> {
         let pending = self.queries.remove(&id)?;
+        self.cursor.unanswered_query_count = self.cursor.unanswered_query_count.saturating_sub(1);
         self.record_progress(pending.arrival);
         Some((pending.query, pending.completion))
     }

@@ -32,11 +32,20 @@ pub struct Attachment {
     /// after this manifest was stored.
     #[serde(default)]
     pub earlier_lease_milliseconds: u64,
+    /// The gateway's last report that `io_totals` includes. Needs [`crate::Feature::FlushReports`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reported_flush_count: Option<u64>,
 }
 
 impl Attachment {
     pub fn new(position: GatewayPosition, holder: String) -> Self {
-        Self { position, holder, is_replay_pending: false, earlier_lease_milliseconds: 0 }
+        Self {
+            position,
+            holder,
+            is_replay_pending: false,
+            earlier_lease_milliseconds: 0,
+            reported_flush_count: None,
+        }
     }
 }
 

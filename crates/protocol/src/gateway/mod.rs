@@ -29,6 +29,9 @@ pub const SERVER_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// A gateway sends a command at least this often.
 pub const GATEWAY_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 
+/// A gateway holds further queries back, since the server would stop reading its writes too.
+pub const MAX_UNANSWERED_QUERY_COUNT: usize = 1024;
+
 /// Any call may be repeated, or sent to several servers at once. Each names its result type, which
 /// is sent as `Result<T, Refusal>`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -228,6 +231,9 @@ pub enum Command {
         /// version 4 omits it, and such a server ignores the trailing bytes.
         #[serde(deserialize_with = "deserialize_trailing_field")]
         write_idle_time: Option<Duration>,
+        /// The flushes and FUA writes of this process's clients. Format version 4 lacks it too.
+        #[serde(deserialize_with = "deserialize_trailing_field")]
+        flush_count: Option<u64>,
     },
 }
 

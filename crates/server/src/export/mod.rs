@@ -272,17 +272,12 @@ impl Export {
                 let ExportResources { runtime, metrics, .. } = &*self.resources;
                 let start = runtime.now();
                 let data = match &self.source {
-                    Volume(session) => session.read(offset, length).await?.confirm().await?,
+                    Volume(session) => session.read_and_count(offset, length).await?,
                     Snapshot(reader) => reader.read(offset, length).await?,
                 };
                 metrics.read_seconds.observe((runtime.now() - start).as_secs_f64());
                 metrics.read_count.inc();
                 metrics.read_bytes.inc_by(length.into());
-                self.record_io(IoTotals {
-                    read_count: 1,
-                    read_bytes: length.into(),
-                    ..IoTotals::default()
-                });
                 Ok(Output::Data(data))
             }
             QueryKind::DataRanges => Box::pin(self.find_data_ranges(query)).await,
@@ -345,6 +340,7 @@ impl Export {
         is_fua: bool,
     ) -> Result<ConfirmedOutput, VolumeError> {
         if is_fua {
+            self.record_io(IoTotals { flush_count: 1, ..IoTotals::default() });
             self.measure_flush(self.get_writable_session().wait_until_durable(sequence)).await?;
             return Ok(ConfirmedOutput(Output::Done));
         }
@@ -414,7 +410,6 @@ impl Export {
         let start = runtime.now();
         self.resources.query_gate.record_flush(start);
         flush.await?;
-        self.record_io(IoTotals { flush_count: 1, ..IoTotals::default() });
         metrics.commit_seconds.observe((runtime.now() - start).as_secs_f64());
         Ok(())
     }

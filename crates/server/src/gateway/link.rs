@@ -18,8 +18,9 @@ use snapdisk_format::AttachmentId;
 use snapdisk_format::manifest::{GatewayPosition, WriteHash};
 use snapdisk_nbd::{MAX_PAYLOAD_BYTES, TransportError};
 use snapdisk_protocol::gateway::{
-    Answer, Command, Event, FrameReader, FrameWriter, GATEWAY_HEARTBEAT_INTERVAL, Opened, Progress,
-    Query, QueryId, QueryKind, Refusal, SERVER_HEARTBEAT_INTERVAL, WriteKind,
+    Answer, Command, Event, FrameReader, FrameWriter, GATEWAY_HEARTBEAT_INTERVAL,
+    MAX_UNANSWERED_QUERY_COUNT, Opened, Progress, Query, QueryId, QueryKind, Refusal,
+    SERVER_HEARTBEAT_INTERVAL, WriteKind,
 };
 use snapdisk_runtime::{
     BatchLimiter, Connection, InlineTasks, Task, TimeoutError, Watch, run_with_inline_wakes,
@@ -34,8 +35,8 @@ use super::refusal::convert_volume_error;
 use crate::connection::{ConnectionError, SocketMonitor};
 use crate::export::{Export, MAX_INLINE_READ_BYTES, Reservation};
 
-/// The queries and flushes of one link that are executing, or whose answers are unsent.
-const MAX_OUTSTANDING_COMMAND_COUNT: usize = 1024;
+/// The flushes of one link that are executing.
+const MAX_OUTSTANDING_FLUSH_COUNT: usize = 1024;
 
 /// A gateway that sends nothing for this long no longer keeps its attachment from expiring.
 pub(super) const RECEIVE_TIMEOUT: Duration = GATEWAY_HEARTBEAT_INTERVAL.saturating_mul(5);
@@ -119,7 +120,8 @@ pub(super) async fn serve_link(
         link: &link,
         reader: FrameReader::new(connection.reader),
         monitor,
-        slots: Arc::new(Semaphore::new(MAX_OUTSTANDING_COMMAND_COUNT)),
+        query_slots: Arc::new(Semaphore::new(MAX_UNANSWERED_QUERY_COUNT)),
+        flush_slots: Arc::new(Semaphore::new(MAX_OUTSTANDING_FLUSH_COUNT)),
         tasks: FuturesUnordered::new(),
         is_replaying: true,
         queued_writes: VecDeque::new(),
@@ -330,7 +332,8 @@ struct Receiver<'a> {
     reader: FrameReader,
     monitor: SocketMonitor,
     host_probe: Arc<dyn Fn() -> bool + Send + Sync>,
-    slots: Arc<Semaphore>,
+    query_slots: Arc<Semaphore>,
+    flush_slots: Arc<Semaphore>,
     /// The flushes and short queries that have not completed at once.
     waiting_requests: &'a InlineTasks,
     /// Dropping them cancels the long reads.
@@ -393,13 +396,16 @@ impl Receiver<'_> {
                     Box::pin(detach).await.map_err(convert_volume_error)?;
                     return Err(Refusal::AttachmentEnded.into());
                 }
-                Command::Heartbeat { exported_size_bytes, write_idle_time, .. } => {
+                Command::Heartbeat {
+                    exported_size_bytes, write_idle_time, flush_count, ..
+                } => {
                     if is_idle {
                         link.request_progress();
                     }
                     if let Some(session) = link.export.get_session() {
                         session.record_gateway_size(exported_size_bytes);
                         write_idle_time.inspect(|&time| session.record_gateway_idle_time(time));
+                        flush_count.inspect(|&count| session.record_client_flush_count(count));
                     }
                 }
             }
@@ -518,18 +524,34 @@ impl Receiver<'_> {
         if reply_length > MAX_PAYLOAD_BYTES {
             return Err(io::Error::other(format!("{query:?} is too long")).into());
         }
-        let slot = self.reserve_slot().await;
-        let reservation = self.link.admit_request(Operation::Query(query), 0).await?;
+        let (link, slot) = (self.link.clone(), reserve_slot(&self.query_slots).await);
+        let mut admission =
+            Box::pin(async move { link.admit_request(Operation::Query(query), 0).await });
+        let Some(reservation) = admission.as_mut().now_or_never().transpose()? else {
+            // Stalled reads can hold their memory for a whole outage, in which writes must continue.
+            let link = self.link.clone();
+            self.spawn_query(async move {
+                match admission.await {
+                    Ok(it) => Box::pin(link.answer_query(id, query, (slot, it))).await,
+                    Err(refusal) => link.end_link(refusal),
+                }
+            });
+            return Ok(());
+        };
         let (link, reservations) = (self.link.clone(), (slot, reservation));
         let mut execution =
             Box::pin(async move { link.answer_query(id, query, reservations).await });
         if reply_length > MAX_INLINE_READ_BYTES {
-            while let Some(Some(())) = self.tasks.next().now_or_never() {}
-            self.tasks.push(self.link.cluster.node.runtime.spawn(execution));
+            self.spawn_query(execution);
         } else if execution.as_mut().now_or_never().is_none() {
             self.waiting_requests.add_future(execution);
         }
         Ok(())
+    }
+
+    fn spawn_query(&mut self, execution: impl Future<Output = ()> + Send + 'static) {
+        while let Some(Some(())) = self.tasks.next().now_or_never() {}
+        self.tasks.push(self.link.cluster.node.runtime.spawn(execution));
     }
 
     fn start_early_commit(&mut self) {
@@ -549,7 +571,7 @@ impl Receiver<'_> {
 
     async fn start_flush(&mut self) -> Result<(), Stop> {
         self.flush_predictor.record_flush();
-        let (link, slot) = (self.link.clone(), self.reserve_slot().await);
+        let (link, slot) = (self.link.clone(), reserve_slot(&self.flush_slots).await);
         let reservation = link.admit_request(Operation::Flush, 0).await?;
         self.waiting_requests.add_future(async move {
             link.flush_writes().await.unwrap_or_else(|refusal| link.end_link(refusal));
@@ -557,8 +579,8 @@ impl Receiver<'_> {
         });
         Ok(())
     }
+}
 
-    async fn reserve_slot(&mut self) -> OwnedSemaphorePermit {
-        self.slots.clone().acquire_owned().await.expect("the semaphore is never closed")
-    }
+async fn reserve_slot(slots: &Arc<Semaphore>) -> OwnedSemaphorePermit {
+    slots.clone().acquire_owned().await.expect("the semaphore is never closed")
 }

@@ -3,7 +3,7 @@
 mod clones;
 mod expiry;
 pub mod forks;
-mod handover;
+pub(crate) mod handover;
 mod handover_triggers;
 mod idle_links;
 mod interrupted_attach;

@@ -41,6 +41,7 @@ mod repeated_requests;
 mod replica_sets;
 mod replicated_commits;
 mod replicated_takeover;
+mod reports;
 mod restored_exports;
 mod schedule_timers;
 mod settings;

@@ -15,6 +15,13 @@ impl Volume {
         *self.0.io_totals.lock() += counts;
     }
 
+    /// Returns false, and counts nothing, once the release has taken the counts.
+    pub(super) fn record_io_before_release(&self, counts: IoTotals) -> bool {
+        self.0
+            .state
+            .read(|state| (!state.is_release_sent()).then(|| self.record_io(counts)).is_some())
+    }
+
     /// Includes the requests that no commit has stored yet.
     pub fn get_io_totals(&self) -> IoTotals {
         *self.0.io_totals.lock()
@@ -23,7 +30,17 @@ impl Volume {
     /// A server of the previous release would drop the counts.
     pub(super) fn copy_io_totals(&self, manifest: &mut Manifest) {
         if self.0.context.store.is_feature_active(Feature::Tenants) {
-            manifest.io_totals = self.get_io_totals();
+            self.0.state.read(|state| {
+                manifest.io_totals = self.get_io_totals();
+                if let Some(attachment) = &mut manifest.attachment
+                    && state
+                        .get_manifest()
+                        .find_attachment(attachment.position.attachment)
+                        .is_some()
+                {
+                    attachment.reported_flush_count = state.get_reported_flush_count();
+                }
+            });
         }
     }
 

@@ -9,6 +9,7 @@ use snapdisk_blockmap::block_range::{clip_to_request, slice_request};
 use snapdisk_blockmap::map::read_segment_table;
 use snapdisk_blockmap::reader::rejection::{RejectionTimer, delay_rejected_read};
 use snapdisk_format::block::VerifiedBlock;
+use snapdisk_format::manifest::IoTotals;
 use snapdisk_format::root::Root;
 use snapdisk_format::{BLOCK_SIZE, BlockIndex, keys};
 use snapdisk_log::ownership::Unconfirmed;
@@ -17,7 +18,7 @@ use snapdisk_runtime::TenantId;
 
 use super::batch::{EVICTED_BATCH_POLL_INTERVAL, EvictedBatch, Source};
 use super::state::State;
-use super::{Reply, Session, Volume, VolumeError};
+use super::{Reply, Session, SessionKind, Volume, VolumeError};
 use crate::context::EVICTED_READ_SLOT_BYTES;
 
 /// Bounds the time for which a query of data ranges keeps the volume's lock and its thread.
@@ -107,7 +108,36 @@ impl Session {
         offset: u64,
         length: u32,
     ) -> Result<Unconfirmed<'_, Bytes>, VolumeError> {
-        let mut plan = self.create_plan(offset, length.into()).await?;
+        let plan = self.create_plan(offset, length.into()).await?;
+        self.execute_plan(plan, offset, length).await
+    }
+
+    /// Reads for a client, and counts that once, although a release stores the counts before it ends
+    /// the reads in flight. A plain connection waits for those, and a gateway resends them.
+    pub async fn read_and_count(&self, offset: u64, length: u32) -> Result<Bytes, VolumeError> {
+        let counts = IoTotals { read_count: 1, read_bytes: length.into(), ..IoTotals::default() };
+        let is_plain = matches!(self.kind, SessionKind::Plain { .. });
+        let create_plan = |state: &State| {
+            let plan = ReadPlan::new(state, state.check_range(offset, length.into())?);
+            if is_plain {
+                self.volume.record_io(counts);
+            }
+            Ok(plan)
+        };
+        let plan = self.read_when_serving(create_plan).await?;
+        let data = self.execute_plan(plan, offset, length).await?.confirm().await?;
+        if !is_plain && !self.volume.record_io_before_release(counts) {
+            return Err(Box::pin(self.wait_until_ended()).await);
+        }
+        Ok(data)
+    }
+
+    async fn execute_plan(
+        &self,
+        mut plan: ReadPlan,
+        offset: u64,
+        length: u32,
+    ) -> Result<Unconfirmed<'_, Bytes>, VolumeError> {
         let (object_cache, mut timer) =
             (&self.volume.0.context.object_cache, RejectionTimer::default());
         loop {

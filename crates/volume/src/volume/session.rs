@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use futures::future::try_join;
 use snapdisk_format::manifest::{
-    ClientConnection, GatewayPosition, HandoverSource, IoLimits, WriteHash,
+    ClientConnection, GatewayPosition, HandoverSource, IoLimits, IoTotals, WriteHash,
 };
-use snapdisk_format::{AttachmentId, ExportToken, WriteSequence};
+use snapdisk_format::{AttachmentId, ExportToken, Feature, WriteSequence};
 use snapdisk_runtime::Instant;
 
 use super::checkpoint::keep_manifest;
@@ -255,7 +255,13 @@ impl Session {
 
     /// Returns the last applied write, and whether its batch was still open.
     async fn start_flush(&self) -> Result<(WriteSequence, bool), VolumeError> {
-        let flush = |state: &mut State| Ok((state.flush_applied_writes(), state.has_open_batch()));
+        let flush = |state: &mut State| {
+            // A release stores the counts before it completes the flushes in flight.
+            if !self.kind.is_gateway() || state.get_reported_flush_count().is_none() {
+                self.volume.record_io(IoTotals { flush_count: 1, ..IoTotals::default() });
+            }
+            Ok((state.flush_applied_writes(), state.has_open_batch()))
+        };
         self.update_when_serving(flush).await
     }
 
@@ -330,6 +336,18 @@ impl Session {
     pub fn record_gateway_idle_time(&self, idle_time: Duration) {
         let time = Instant(self.volume.0.context.runtime.now().0.saturating_sub(idle_time));
         self.update_as_gateway(|state| state.record_reported_gateway_write(time));
+    }
+
+    /// Counts the flushes of the gateway's clients, instead of the gateway's own, which merge those.
+    pub fn record_client_flush_count(&self, count: u64) {
+        if self.volume.0.context.store.is_feature_active(Feature::FlushReports) {
+            self.update_as_gateway(|state| {
+                if self.check_validity(state).is_ok() {
+                    let flush_count = state.replace_reported_flush_count(count);
+                    self.volume.record_io(IoTotals { flush_count, ..IoTotals::default() });
+                }
+            });
+        }
     }
 
     /// Does nothing for an incoming gateway, whose messages say nothing about the attachment.

@@ -18,12 +18,12 @@ use crate::harness::{
 
 const MAX_STALL: Duration = Duration::from_millis(300);
 
-pub(super) struct Host {
+pub(crate) struct Host {
     name: &'static str,
     pub process: Process,
     pub gateway: NbdGateway,
     pub client: Client,
-    pub memory: TestMemory,
+    pub(super) memory: TestMemory,
 }
 
 impl Host {
@@ -42,7 +42,7 @@ impl Host {
         Self::start_gateway(cluster, name, mode, memory).await.unwrap()
     }
 
-    pub async fn start_gateway(
+    pub(super) async fn start_gateway(
         cluster: &Cluster,
         name: &'static str,
         mode: StartMode,

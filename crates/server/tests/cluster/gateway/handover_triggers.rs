@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use snapdisk_api::{RequestId, UpdateVolumeRequest};
-use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway};
+use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway, ResumeState};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_format::keys::{get_log_state_key, get_manifest_key};
 use snapdisk_format::manifest::Incarnation;
@@ -202,26 +202,35 @@ fn refusal_of_a_withdrawn_call_does_not_fail_the_next_migration() {
     }
 }
 
+async fn send_takeover(
+    cluster: &Cluster,
+    state: &ResumeState,
+    arrival_seconds: Option<u64>,
+    age_seconds: u64,
+) -> Option<Refusal> {
+    let Export::Volume { volume, attachment } = state.export else { unreachable!() };
+    let arrival = arrival_seconds.map(Duration::from_secs);
+    let call = Call::TakeOver(HandoverRequest {
+        volume,
+        source: state.handover_source.unwrap(),
+        attachment,
+        holder: "incoming".into(),
+        endpoint: EndpointId::new("incoming"),
+        trigger: arrival.map(|arrived_at| HandoverTrigger::Write { arrived_at }),
+        sent_at: arrival.unwrap_or_default() + Duration::from_secs(age_seconds),
+        follows_source_end: false,
+    });
+    send_gateway_call::<Incarnation>(cluster, call).await.err()
+}
+
 /// A copy that was sent at once and delayed in transit reports an age of 0.
 #[test]
 fn late_copy_of_a_refused_call_does_not_displace_the_source() {
     run_cluster(1, async |cluster| {
         let source = Host::attach_source(cluster).await;
         let state = Host::attach_incoming(cluster, "incoming").await.gateway.get_resume_state();
-        let Export::Volume { volume, attachment } = state.export else { unreachable!() };
-        let send_call = async |arrival_seconds: Option<u64>, age_seconds: u64| {
-            let arrival = arrival_seconds.map(Duration::from_secs);
-            let call = Call::TakeOver(HandoverRequest {
-                volume,
-                source: state.handover_source.unwrap(),
-                attachment,
-                holder: "incoming".into(),
-                endpoint: EndpointId::new("incoming"),
-                trigger: arrival.map(|arrived_at| HandoverTrigger::Write { arrived_at }),
-                sent_at: arrival.unwrap_or_default() + Duration::from_secs(age_seconds),
-                follows_source_end: false,
-            });
-            send_gateway_call::<Incarnation>(cluster, call).await.err()
+        let send_call = async |arrival_seconds, age_seconds| {
+            send_takeover(cluster, &state, arrival_seconds, age_seconds).await
         };
         cluster.sleep(10.0).await;
         source.write_block(0, 2).await;
@@ -553,4 +562,25 @@ fn write_before_disc_starts_no_handover_after_a_long_partition() {
         cluster.sleep(30.0).await;
         assert_eq!(get_holder(cluster).await.unwrap(), "source");
     });
+}
+
+mod known_issues {
+    use super::*;
+
+    /// A forwarder of format version 4 drops the trigger, so the owner cannot tell the two calls apart.
+    #[test]
+    #[should_panic(expected = "the next migration was refused")]
+    fn handover_through_an_old_forwarder_succeeds_after_a_refusal() {
+        run_cluster(1, async |cluster| {
+            let source = Host::attach_source(cluster).await;
+            let state = Host::attach_incoming(cluster, "incoming").await.gateway.get_resume_state();
+            cluster.sleep(10.0).await;
+            source.write_block(0, 2).await;
+            let refusal = send_takeover(cluster, &state, Some(100), 5).await;
+            assert_eq!(refusal, Some(Refusal::SourceContinued));
+            cluster.sleep(300.0).await;
+            let refusal = send_takeover(cluster, &state, None, 0).await;
+            assert_ne!(refusal, Some(Refusal::SourceContinued), "the next migration was refused");
+        });
+    }
 }

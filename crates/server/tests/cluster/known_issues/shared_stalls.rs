@@ -90,7 +90,6 @@ fn failing_segment_uploads_delay_no_commit_of_another_volume() {
 }
 
 #[test]
-#[should_panic(expected = "stalled reads stopped a replicated commit")]
 fn stalled_reads_stop_no_replicated_commit_in_an_outage() {
     let configure = |config: &mut ServerConfig| {
         use_separate_domains(config);

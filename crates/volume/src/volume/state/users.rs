@@ -34,6 +34,8 @@ pub(super) struct Users {
     gateway_size_bytes: u64,
     /// The last message of the current attachment's gateway in this epoch.
     last_gateway_contact: Option<Instant>,
+    /// The last count of its clients' flushes that the current attachment's gateway has reported.
+    reported_flush_count: Option<u64>,
     epoch_start: Instant,
     /// The last write of a gateway in this epoch. Those of a pending replay are older, and do not count.
     last_gateway_write: Option<Instant>,
@@ -73,6 +75,10 @@ impl Users {
         let inherited_gateway_write =
             idle_time.map(|it| Instant(now.0.saturating_sub(Duration::from_millis(it))));
         Self {
+            reported_flush_count: manifest
+                .attachment
+                .as_ref()
+                .and_then(|it| it.reported_flush_count),
             epoch_start: now,
             last_session_end: now,
             last_gateway_end: now,
@@ -86,6 +92,7 @@ impl Users {
         self.host_probe = None;
         self.last_gateway_contact = None;
         self.gateway_size_bytes = 0;
+        self.reported_flush_count = None;
         self.attachment_change = Some((now, self.incoming_count));
     }
 
@@ -131,6 +138,15 @@ impl State {
 
     pub fn record_gateway_contact(&mut self, now: Instant) {
         self.users.last_gateway_contact = Some(now);
+    }
+
+    pub fn get_reported_flush_count(&self) -> Option<u64> {
+        self.users.reported_flush_count
+    }
+
+    /// Returns the flushes since the previous report. The first report of a resumed gateway is zero.
+    pub fn replace_reported_flush_count(&mut self, count: u64) -> u64 {
+        count.saturating_sub(self.users.reported_flush_count.replace(count).unwrap_or(0))
     }
 
     pub fn get_incoming_count(&self) -> usize {
