@@ -138,6 +138,12 @@ impl FairBudget {
         !state.queue.is_empty() || state.used_bytes >= state.capacity_bytes
     }
 
+    /// Returns whether `tenant` holds bytes while another one waits.
+    pub fn is_blocked_by(&self, tenant: TenantId) -> bool {
+        let state = self.0.lock();
+        state.get_held_bytes(tenant) > 0 && state.queue.iter().any(|&(_, id)| id != tenant)
+    }
+
     pub fn get_held_bytes(&self, tenant: TenantId) -> u64 {
         self.0.lock().get_held_bytes(tenant)
     }

@@ -34,17 +34,14 @@ pub(crate) struct MemoryState {
     pressure: Mutex<MemoryPressure>,
 }
 
-/// Returns the budgets with the label of their metrics, except the write buffer and the cache.
+/// Returns the budgets of requests, with the label of their metrics.
 fn list_budgets(context: &ConnectionContext) -> Vec<(&'static str, Vec<&FairBudget>)> {
-    let object_cache = &context.cluster.node.object_cache;
     vec![
         ("reads", vec![&context.exports.read_budget]),
         ("requests", vec![&context.exports.request_budget]),
         ("forwarding", context.list_forwarding_budgets().into()),
         ("calls", vec![&context.api_admission.budget, &context.handshake_admission.budget]),
         ("responses", vec![&context.response_budget]),
-        ("fetches", object_cache.list_fetch_budgets().into()),
-        ("segments", object_cache.list_segment_budgets().into()),
     ]
 }
 
@@ -62,6 +59,7 @@ impl MemoryState {
         context.api_admission.set_memory_pressure(pressure.is_active);
         context.handshake_admission.set_memory_pressure(pressure.is_active);
         node.get_latest_engine().set_memory_pressure(pressure.is_active);
+        node.object_cache.set_memory_pressure(pressure.is_active);
         node.object_cache.resize_memory_cache(self.get_cache_capacity(context));
     }
 
@@ -80,11 +78,17 @@ impl MemoryState {
                 capacity_bytes: self.get_cache_capacity(context),
             },
         ];
-        budgets.extend(list_budgets(context).into_iter().map(|(name, budgets)| MemoryUsage {
-            name,
-            used_bytes: budgets.iter().map(|budget| budget.get_used_bytes()).sum(),
-            capacity_bytes: budgets.iter().map(|budget| budget.get_capacity_bytes()).sum(),
-        }));
+        let cache_budgets = [
+            ("fetches", node.object_cache.list_fetch_budgets().into()),
+            ("segments", node.object_cache.list_segment_budgets().into()),
+        ];
+        budgets.extend(list_budgets(context).into_iter().chain(cache_budgets).map(
+            |(name, budgets)| MemoryUsage {
+                name,
+                used_bytes: budgets.iter().map(|budget| budget.get_used_bytes()).sum(),
+                capacity_bytes: budgets.iter().map(|budget| budget.get_capacity_bytes()).sum(),
+            },
+        ));
         let has_pressure = self.pressure.lock().is_active;
         MemoryStatistics { limit_bytes: self.limit_bytes, has_pressure, budgets }
     }

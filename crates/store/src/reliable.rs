@@ -571,12 +571,20 @@ impl Store {
         let mut backoff = Backoff::new(INITIAL_BACKOFF, MAX_THROTTLED_BACKOFF);
         let (mut first_sent_at, mut first_rejected_at, mut has_warned) = (None, None, false);
         let (mut failing_since, mut permit, mut needs_breaker) = (None, None, false);
+        let mut tracker = shard.failing_uploads.track_request(class, request.operation, key);
         loop {
             let timeout = base_timeout * 2_u32.pow((retry_count / 2).min(3));
             // Queueing must not count towards the timeout: under overload, every request would be
             // cancelled just after it was sent.
             let priority = self.get_priority(class);
-            permit = Some(shard.acquire_permit(priority, permit).await);
+            permit.take_if(|_| tracker.is_isolated());
+            let turn = tracker.wait_for_turn().await;
+            if turn.is_none() {
+                permit = Some(shard.acquire_permit(priority, permit).await);
+                if tracker.is_isolated() {
+                    continue;
+                }
+            }
             if needs_breaker {
                 shard.wait_for_retry(priority, operation, size_bytes).await;
             }
@@ -602,14 +610,19 @@ impl Store {
             });
             let (now, failure) = (runtime.now(), get_failure(&result));
             let is_slow = now - start > base_timeout / SLOW_ATTEMPT_DIVISOR;
-            shard.record_attempt(Attempt {
-                priority,
-                operation,
-                failure,
-                is_slow,
-                duration: now - start,
-                size_bytes,
-            });
+            tracker.record_attempt(start, now, failure.is_some());
+            if tracker.is_isolated() {
+                permit = None;
+            } else {
+                shard.record_attempt(Attempt {
+                    priority,
+                    operation,
+                    failure,
+                    is_slow,
+                    duration: now - start,
+                    size_bytes,
+                });
+            }
             health.record_attempt(shard_index, start, now, failure);
             let (operation, duration) =
                 (operation.get_name(), now - *first_sent_at.get_or_insert(start));

@@ -18,16 +18,18 @@ use tokio::sync::Semaphore;
 use tokio::sync::oneshot;
 
 use crate::buffer::WriteBuffer;
+use crate::checkpoint_scheduler::CheckpointScheduler;
 use crate::commit_waits::CommitWaits;
 use crate::config::{ConfirmationMode, EngineConfig};
+use crate::dirty_blocks::DirtyBlockTotal;
 use crate::large_commit_budget::LargeCommitBudget;
+use crate::log_cache::compute_backlog_limit;
 use crate::stream_window::StreamWindow;
 
 const ENCODER_SLOT_COUNT: usize = 6;
 const EVICTED_READ_SLOT_COUNT: usize = 4;
 /// The read of a larger evicted batch takes several slots.
 pub(crate) const EVICTED_READ_SLOT_BYTES: u64 = 8 << 20;
-const BACKGROUND_CHECKPOINT_SLOT_COUNT: usize = 8;
 
 pub(crate) struct Context {
     pub runtime: Runtime,
@@ -52,7 +54,8 @@ pub(crate) struct Context {
     pub auxiliary_encoder_slot: Semaphore,
     /// Bounds the records that reads of evicted batches have loaded from the replica disk.
     pub evicted_read_slots: FairBudget,
-    pub background_checkpoint_slots: Semaphore,
+    pub checkpoint_scheduler: Arc<CheckpointScheduler>,
+    pub dirty_block_total: Arc<DirtyBlockTotal>,
     /// Held for the preparatory checkpoint of a collection or a scheduled snapshot.
     pub job_checkpoint_slot: Semaphore,
     /// Spaces the starts of the checkpoints that are not urgent.
@@ -87,6 +90,11 @@ impl Context {
         object_cache: ObjectCache,
         config: EngineConfig,
     ) -> Self {
+        let checkpoint_scheduler = Arc::new(CheckpointScheduler::new(
+            runtime.clone(),
+            store.get_shard_count(),
+            compute_backlog_limit(&object_cache, &config),
+        ));
         Self {
             runtime,
             store,
@@ -103,7 +111,8 @@ impl Context {
             encoder_slots: Semaphore::new(ENCODER_SLOT_COUNT),
             auxiliary_encoder_slot: Semaphore::new(1),
             evicted_read_slots: FairBudget::new(EVICTED_READ_SLOT_COUNT),
-            background_checkpoint_slots: Semaphore::new(BACKGROUND_CHECKPOINT_SLOT_COUNT),
+            checkpoint_scheduler,
+            dirty_block_total: Arc::new(DirtyBlockTotal::new(config.dirty_block_budget)),
             job_checkpoint_slot: Semaphore::new(1),
             checkpoint_starts: Mutex::default(),
             counters: Counters::default(),

@@ -64,15 +64,19 @@ impl Engine {
     ) -> Result<Self, ObjectError> {
         let volumes = Arc::new(VolumeRegistry::default());
         let log_config = config.create_log_config(object_cache.get_config().is_compression_enabled);
-        let sink = Box::new(LogCache::new(object_cache.clone(), volumes.clone()));
-        let log =
-            start_log(runtime.clone(), store.clone(), log_config, log_shard_index, sink).await?;
+        let context = Arc::new(Context::new(runtime.clone(), store.clone(), object_cache, config));
+        let sink = Box::new(LogCache::new(&context, volumes.clone()));
+        let log = start_log(runtime.clone(), store, log_config, log_shard_index, sink).await?;
         let guard = VolumeGuard { log: log.clone(), volumes: volumes.clone() };
+        let dirty_block_total = context.dirty_block_total.clone();
         runtime.spawn_detached(async move {
-            guard.log.get_lease().wait_until_fenced().await;
+            tokio::select! {
+                biased;
+                () = guard.log.get_lease().wait_until_fenced() => {}
+                () = dirty_block_total.publish_levels(&guard.volumes) => {}
+            }
             drop(guard);
         });
-        let context = Arc::new(Context::new(runtime, store, object_cache, config));
         let incarnation = Incarnation { log: log.get_id(), name, address };
         let logs = Logs::start(context.clone(), log.clone(), volumes.clone());
         let acquirer =

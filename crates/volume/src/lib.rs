@@ -2,9 +2,11 @@
 
 mod acquisition;
 mod buffer;
+mod checkpoint_scheduler;
 mod commit_waits;
 mod config;
 mod context;
+mod dirty_blocks;
 mod edit;
 mod edit_batcher;
 mod engine;

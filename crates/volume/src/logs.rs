@@ -91,7 +91,7 @@ impl Logs {
         self.replication.wait_until(|replication| replication.is_requested).await;
         self.store_log.get_lease().wait_until_held().await?;
         context.buffer.enable_replicated_class();
-        let sink = Box::new(LogCache::new(context.object_cache.clone(), volumes));
+        let sink = Box::new(LogCache::new(context, volumes));
         let log = Arc::new(ReplicatedLog::start(&self.store_log, sink).await?);
         self.replication.update(|replication| {
             if let Some(provider) = replication.provider.take() {

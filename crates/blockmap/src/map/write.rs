@@ -178,6 +178,11 @@ pub(super) async fn write_blocks(
         is_copy && copy_count % max_copy_count == 0
     };
     let batches: Vec<_> = changes.split_inclusive(is_batch_end).collect();
+    let count_copied_bytes = |batch: &&[Change]| {
+        batch.iter().filter_map(Change::get_copied_block).map(|copy| copy.1.length).sum()
+    };
+    let buffer_length = batches.iter().map(count_copied_bytes).max().unwrap_or(0);
+    let _buffer_permit = object_cache.reserve_copy_buffer(buffer_length).await;
     for batch in batches {
         let copies: Vec<_> = batch.iter().filter_map(Change::get_copied_block).collect();
         let stored_blocks = object_cache.read_stored_blocks(&copies).await?;

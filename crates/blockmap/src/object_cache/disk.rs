@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdisk_format::{Location, ObjectId};
-use snapdisk_runtime::{Instant, Runtime, TimeoutError};
+use snapdisk_runtime::{Instant, TimeoutError};
 
 use super::disk_layout::RingLayout;
-use super::disk_ring::{DiskAddress, DiskContext, Ring, SpawnWriter};
+use super::disk_ring::{DiskAddress, DiskContext, Ring};
 use super::extent::Extent;
 use super::memory::MemoryCapacities;
 
@@ -31,18 +31,14 @@ pub(super) struct DiskCache {
 
 impl DiskCache {
     pub(super) async fn open(context: DiskContext, length: u64, memory: MemoryCapacities) -> Self {
-        let open_ring = async |start, length, memory_capacity, spawn_writer: SpawnWriter| {
+        let open_ring = async |start, length, memory_capacity| {
             let layout = RingLayout::new(start, length)?;
-            Some(Ring::open(context.clone(), layout, memory_capacity, spawn_writer).await)
+            Some(Ring::open(context.clone(), layout, memory_capacity).await)
         };
         let log_length = length / LOG_RING_DIVISOR;
-        // For each dropped log entry, the checkpoint of each of its volumes sends a GET. That costs far
-        // more than the write, so this writer has normal priority.
-        let spawn_log_writer: SpawnWriter =
-            |runtime, writer| runtime.spawn_background_until(Instant::default(), writer);
         let (segment_ring, log_ring) = futures::join!(
-            open_ring(0, length - log_length, memory.segment_extents, Runtime::spawn_background),
-            open_ring(length - log_length, log_length, memory.log_extents, spawn_log_writer)
+            open_ring(0, length - log_length, memory.segment_extents),
+            open_ring(length - log_length, log_length, memory.log_extents)
         );
         Self { context, segment_ring, log_ring, suspended_until: Mutex::default() }
     }
@@ -56,7 +52,25 @@ impl DiskCache {
     }
 
     pub(super) fn insert_extent(&self, extent: Extent) {
-        if let Some(ring) = self.get_ring(extent.location) {
+        self.insert_into_ring(self.get_ring(extent.location), extent);
+    }
+
+    pub(super) fn insert_log_window(&self, extent: Extent) {
+        let now = self.context.runtime.now();
+        self.segment_ring.iter().for_each(|ring| ring.raise_write_priority(now, true));
+        self.insert_into_ring(self.segment_ring.as_ref(), extent);
+    }
+
+    /// Precedes the insertion of a checkpoint's segment. Its blocks are read from the log ring until
+    /// then, so a drop would add GETs to a server that is short of CPU time. Bulk writes are rarely
+    /// read soon, and their writes to the cache would compete with them.
+    pub(super) fn expect_checkpoint_segment(&self) {
+        let now = self.context.runtime.now();
+        self.segment_ring.iter().for_each(|ring| ring.raise_write_priority(now, false));
+    }
+
+    fn insert_into_ring(&self, ring: Option<&Ring>, extent: Extent) {
+        if let Some(ring) = ring {
             let dropped_bytes = ring.insert_extent(extent, self.context.runtime.now());
             self.context.counters.disk_dropped_bytes.add(dropped_bytes);
         }
@@ -73,7 +87,7 @@ impl DiskCache {
     }
 
     pub(super) fn find_address(&self, location: Location) -> Option<DiskAddress> {
-        self.get_ring(location)?.find_address(location)
+        self.iterate_rings(location).find_map(|ring| ring.find_address(location))
     }
 
     /// See [`Ring::list_extents`]. It omits log entries.
@@ -110,13 +124,19 @@ impl DiskCache {
 
     /// Keeps `location` for one more turn of the segment ring. A log entry is dead by then.
     pub(super) fn record_read(&self, location: Location) {
-        self.segment_ring.iter().for_each(|ring| ring.record_read(location));
+        if let (Some(ring), ObjectId::Segment(_)) = (&self.segment_ring, location.object) {
+            ring.record_read(location);
+        }
     }
 
     pub(super) fn invalidate_location(&self, location: Location) {
-        if let Some(ring) = self.get_ring(location) {
-            ring.invalidate_location(location);
-        }
+        self.iterate_rings(location).for_each(|ring| ring.invalidate_location(location));
+    }
+
+    /// Returns the rings that can contain `location`.
+    fn iterate_rings(&self, location: Location) -> impl Iterator<Item = &Ring> {
+        let is_logged = matches!(location.object, ObjectId::LogEntry { .. });
+        self.log_ring.iter().filter(move |_| is_logged).chain(&self.segment_ring)
     }
 
     fn get_ring(&self, location: Location) -> Option<&Ring> {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::Either;
 use parking_lot::{Mutex, RwLock};
 use snapdisk_format::{Location, ObjectId};
 use snapdisk_runtime::{Disk, Instant, Runtime, Task};
@@ -27,6 +27,7 @@ const MIN_QUEUE_BYTES: u64 = 16 << 20;
 /// burst: the queue was empty within `MAX_BURST_DURATION`.
 const BUSY_QUEUE_DIVISOR: u64 = 4;
 const MAX_BURST_DURATION: Duration = Duration::from_millis(100);
+const URGENCY_DURATION: Duration = Duration::from_secs(1);
 /// Shorter extents are concatenated into one write.
 const MAX_CONCATENATED_BYTES: u64 = 256 << 10;
 /// Bounds the memory of the chunks that wait for their copy. One write evicts less, unless the
@@ -52,6 +53,8 @@ struct WriteQueue {
     extents: VecDeque<Extent>,
     used_bytes: u64,
     last_empty_at: Instant,
+    /// Until then, the writes have normal priority.
+    urgent_until: Instant,
 }
 
 impl WriteQueue {
@@ -100,9 +103,6 @@ impl RingState {
     }
 }
 
-/// Starts the task of a ring's writer, and so selects its priority.
-pub(super) type SpawnWriter = fn(&Runtime, BoxFuture<'static, ()>) -> Task<()>;
-
 pub(super) struct Ring {
     state: Arc<RingState>,
     queue_capacity: u64,
@@ -117,7 +117,6 @@ impl Ring {
         context: DiskContext,
         layout: RingLayout,
         memory_capacity: u64,
-        spawn_writer: SpawnWriter,
     ) -> Self {
         let (index, queue, has_queued_extent, has_dequeued_extent) = Default::default();
         let state =
@@ -128,7 +127,10 @@ impl Ring {
             RingWriter { context, state: state.clone(), next_sequence, next_position, retained };
         writer.recover_index().await;
         let queue_capacity = memory_capacity.max(MIN_QUEUE_BYTES);
-        Self { state, queue_capacity, _writer: spawn_writer(&runtime, Box::pin(writer.run())) }
+        // For each dropped log entry, the checkpoint of each of its volumes sends a GET. That costs far
+        // more than the write, so the writer has normal priority. Only its writes of segments have less.
+        let writer = runtime.spawn_background_until(Instant::default(), writer.run());
+        Self { state, queue_capacity, _writer: writer }
     }
 
     pub(super) fn get_capacity(&self) -> u64 {
@@ -152,6 +154,13 @@ impl Ring {
         }
         self.state.has_queued_extent.notify_one();
         dropped_bytes
+    }
+
+    /// Gives the writes normal priority for a while. Without `is_forced`, only if they fall behind.
+    pub(super) fn raise_write_priority(&self, now: Instant, is_forced: bool) {
+        if is_forced || self.is_busy(now) {
+            self.state.queue.lock().urgent_until = now + URGENCY_DURATION;
+        }
     }
 
     pub(super) fn is_busy(&self, now: Instant) -> bool {
@@ -299,7 +308,15 @@ impl RingWriter {
         let mut position = layout.align_position(self.next_position, length as u64);
         self.next_position = position + length as u64;
         self.retain_parts(state.evict_overwritten(self.next_position, queued.len())).await;
-        if self.context.disk.write_at(layout.get_data_offset(position), data).await.is_err() {
+        let (disk, offset) = (self.context.disk.clone(), layout.get_data_offset(position));
+        let write = async move { disk.write_at(offset, data).await };
+        let is_urgent = matches!(queued[0].location.object, ObjectId::LogEntry { .. })
+            || self.context.runtime.now() < state.queue.lock().urgent_until;
+        let result = match is_urgent {
+            true => Either::Left(write),
+            false => Either::Right(self.context.runtime.spawn_background(write)),
+        };
+        if result.await.is_err() {
             self.context.runtime.mark_coverage("disk_cache_write_failed");
             self.context.counters.disk_dropped_bytes.add(length);
             return;

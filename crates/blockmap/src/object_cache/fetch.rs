@@ -49,6 +49,8 @@ pub(super) enum FetchKind {
     /// A prefetch that is read from memory soon, and cheap to repeat. It leaves a busy disk to the
     /// ranges that depend on it.
     Scan,
+    /// A part of a log entry that the checkpoints of several volumes need.
+    LogWindow,
 }
 
 pub(super) struct Fetcher {
@@ -99,6 +101,15 @@ impl Fetcher {
 
     pub(super) fn list_budgets(&self) -> [&FairBudget; 3] {
         [&self.groups[0].demand_budget, &self.groups[1].demand_budget, &self.background_budget]
+    }
+
+    pub(super) fn list_checkpoint_budgets(&self) -> [&FairBudget; 2] {
+        [&self.groups[1].demand_budget, &self.background_budget]
+    }
+
+    pub(super) fn set_memory_pressure(&self, has_memory_pressure: bool) {
+        self.groups[0].demand_budget.set_memory_pressure(has_memory_pressure);
+        self.background_budget.set_memory_pressure(has_memory_pressure);
     }
 }
 
@@ -152,13 +163,15 @@ impl ObjectCache {
         }
     }
 
-    /// Returns the budget of a GET that fills no cache. On a congested shard, GETs of the lowest
-    /// priority hold the background budget for a long time, so an urgent checkpoint avoids it.
-    pub(super) fn get_unshared_budget(&self) -> &FairBudget {
-        match self.choose_read_priority() {
-            Some(Priority::CheckpointRead) => &self.shared.fetcher.groups[1].demand_budget,
-            _ => &self.shared.fetcher.background_budget,
-        }
+    /// Reserves the memory of a background GET of `extent`. On a congested shard, GETs of the lowest
+    /// priority hold the background budget for a long time, so an urgent checkpoint avoids it. Each
+    /// checkpoint does while memory pressure reduces it.
+    pub(super) async fn reserve_unshared_fetch(&self, extent: Location) -> FairPermit {
+        let Fetcher { groups, background_budget, .. } = &self.shared.fetcher;
+        let is_exempt = self.choose_read_priority() == Some(Priority::CheckpointRead)
+            || (self.monitor.is_some() && background_budget.has_memory_pressure());
+        let budget = if is_exempt { &groups[1].demand_budget } else { background_budget };
+        budget.reserve(self.get_tenant(extent.object), get_fetch_weight(extent)).await
     }
 
     /// Returns a GET that covers `location`, and runs at the caller's priority or a higher one.
@@ -184,7 +197,9 @@ impl ObjectCache {
         let task = self.shared.runtime.spawn(async move {
             let result = object_cache.get_shared_extent(extent, kind).await;
             if let Ok(fetched) = &result {
-                if kind == FetchKind::Scan
+                if kind == FetchKind::LogWindow {
+                    object_cache.cache_log_window(fetched.clone());
+                } else if kind == FetchKind::Scan
                     && object_cache.shared.disk.iter().any(DiskCache::is_busy)
                 {
                     object_cache.shared.runtime.mark_coverage("scan_bypassed_disk_cache");
@@ -272,7 +287,9 @@ impl ObjectCache {
         let response = response?;
         let counters = &self.shared.counters;
         let (get_count, fetched_bytes) = match kind {
-            FetchKind::Demand => (&counters.demand_get_count, &counters.demand_fetched_bytes),
+            FetchKind::Demand | FetchKind::LogWindow => {
+                (&counters.demand_get_count, &counters.demand_fetched_bytes)
+            }
             FetchKind::Prefetch | FetchKind::Scan => {
                 (&counters.prefetch_get_count, &counters.prefetch_fetched_bytes)
             }

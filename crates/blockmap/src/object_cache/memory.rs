@@ -197,9 +197,11 @@ impl MemoryCache {
     }
 
     pub(super) fn find_extent(&self, location: Location) -> Option<Extent> {
-        let queue = self.get_queue(location).read();
-        let (location, bytes) = queue.extents.find_extent(location)?;
-        Some(Extent { location, bytes: bytes.clone() })
+        self.iterate_queues(location).find_map(|queue| {
+            let queue = queue.read();
+            let (location, bytes) = queue.extents.find_extent(location)?;
+            Some(Extent { location, bytes: bytes.clone() })
+        })
     }
 
     pub(super) fn list_segment_extents(&self, object: ObjectId) -> Vec<Location> {
@@ -212,9 +214,22 @@ impl MemoryCache {
         drop(evicted);
     }
 
+    pub(super) fn insert_log_window(&self, extent: Extent) {
+        let evicted = self.segment_extents.write().insert_extent(extent);
+        drop(evicted);
+    }
+
     pub(super) fn invalidate_location(&self, location: Location) {
         self.blocks.0.remove(&location);
-        self.get_queue(location).write().extents.invalidate_location(location);
+        for queue in self.iterate_queues(location) {
+            queue.write().extents.invalidate_location(location);
+        }
+    }
+
+    /// Returns the queues that can contain `location`.
+    fn iterate_queues(&self, location: Location) -> impl Iterator<Item = &RwLock<MemoryQueue>> {
+        let is_logged = matches!(location.object, ObjectId::LogEntry { .. });
+        is_logged.then_some(&self.log_extents).into_iter().chain([&self.segment_extents])
     }
 
     fn get_queue(&self, location: Location) -> &RwLock<MemoryQueue> {

@@ -13,11 +13,13 @@ mod extent;
 mod fetch;
 #[cfg(test)]
 pub(crate) mod fixture;
+mod log_windows;
 mod memory;
 mod peer_fetch;
 mod prefetch;
 mod read;
 mod read_chunks;
+mod request_monitor;
 mod statistics;
 #[cfg(test)]
 mod tests;
@@ -42,12 +44,15 @@ use self::disk_ring::DiskContext;
 use self::extent::Extent;
 pub use self::fetch::ExtentSource;
 use self::fetch::Fetcher;
+use self::log_windows::LogWindows;
 use self::memory::{MemoryCache, MemoryCapacities};
 use self::peer_fetch::PeerFetcher;
 pub use self::peer_fetch::SegmentHomes;
 pub(crate) use self::prefetch::PrefetchKind;
 use self::prefetch::SpeculationBudget;
 pub(crate) use self::read::ReadSource;
+use self::request_monitor::RequestMonitor;
+pub use self::request_monitor::StoreRequest;
 use self::statistics::Counters;
 pub use self::statistics::ObjectCacheStatistics;
 pub use self::warm_up::MAX_PIECE_BYTES;
@@ -59,6 +64,8 @@ use snapdisk_records::ObjectError;
 /// Small segments have this fraction of the segments' budget, so that a snapshot does not queue
 /// behind large ones.
 const SMALL_SEGMENT_BUDGET_DIVISOR: usize = 4;
+/// The blocks that checkpoints have read but not yet appended have this fraction in addition.
+const COPY_BUDGET_DIVISOR: usize = 4;
 /// A PUT that keeps failing keeps its segment.
 const LARGE_SEGMENT_HEADROOM_BYTES: u32 = 24 << 20;
 const SMALL_SEGMENT_HEADROOM_BYTES: u32 = 8 << 20;
@@ -83,6 +90,8 @@ pub struct ObjectCache {
     direct_store: Option<Arc<Store>>,
     /// Returns whether writes or a call wait for this view's checkpoint. `None` for other views.
     is_urgent: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
+    /// Present in the view of one attempt of a checkpoint.
+    monitor: Option<Arc<RequestMonitor>>,
     /// Replaces the store and the fetch budgets for reads. Only with `CachePolicy::Bypass`.
     extent_source: Option<Arc<dyn ExtentSource>>,
     /// Whose share of the fetch budgets the reads use. The default is the server's own work.
@@ -116,6 +125,8 @@ struct Shared {
     prefetch_task_slots: FairBudget,
     large_segment_reserve: FairBudget,
     small_segment_reserve: FairBudget,
+    copy_budget: FairBudget,
+    log_windows: Mutex<LogWindows>,
     counters: Arc<Counters>,
     open_snapshots: OpenSnapshots,
 }
@@ -164,6 +175,8 @@ impl ObjectCache {
                 small_segment_bytes,
                 SMALL_SEGMENT_HEADROOM_BYTES,
             ),
+            copy_budget: FairBudget::new(config.segment_budget_bytes / COPY_BUDGET_DIVISOR),
+            log_windows: Mutex::default(),
             runtime,
             store,
             config,
@@ -177,6 +190,7 @@ impl ObjectCache {
             upload_store: None,
             direct_store: None,
             is_urgent: None,
+            monitor: None,
             extent_source: None,
             tenant: TenantId::default(),
             batch_factor: 1,
@@ -197,8 +211,16 @@ impl ObjectCache {
         [first, second, third, &self.shared.peer_fetcher.serving_budget]
     }
 
-    pub fn list_segment_budgets(&self) -> [&FairBudget; 2] {
-        [&self.shared.large_segment_reserve, &self.shared.small_segment_reserve]
+    pub fn list_segment_budgets(&self) -> [&FairBudget; 3] {
+        let Shared { large_segment_reserve, small_segment_reserve, copy_budget, .. } =
+            &*self.shared;
+        [large_segment_reserve, small_segment_reserve, copy_budget]
+    }
+
+    /// Reduces the budgets of GETs. Checkpoints free memory, so theirs stay, as do those of segments.
+    pub fn set_memory_pressure(&self, has_memory_pressure: bool) {
+        self.shared.fetcher.set_memory_pressure(has_memory_pressure);
+        self.shared.peer_fetcher.serving_budget.set_memory_pressure(has_memory_pressure);
     }
 
     pub fn get_memory_cache_used_bytes(&self) -> u64 {
@@ -244,8 +266,7 @@ impl ObjectCache {
 
     /// Returns a view that paces its uploads, until `is_awaited` or another segment needs memory.
     pub fn pace_uploads(&self, is_awaited: impl Fn() -> bool + Send + Sync + 'static) -> Self {
-        let Shared { large_segment_reserve, small_segment_reserve, store, .. } = &*self.shared;
-        let reserves = [large_segment_reserve.clone(), small_segment_reserve.clone()];
+        let (store, reserves) = (&self.shared.store, self.list_segment_budgets().map(Clone::clone));
         let is_awaited =
             Arc::new(move || reserves.iter().any(FairBudget::is_exhausted) || is_awaited());
         let policy = PacingPolicy { max_duration: PACED_UPLOAD_DURATION, is_awaited };
@@ -288,10 +309,14 @@ impl ObjectCache {
         let store = store.override_priority(move || {
             is_urgent.as_ref().and_then(|is_urgent| (!is_urgent()).then_some(Priority::Background))
         });
+        let _request = self.track_request(StoreRequest::Upload(segment));
         store.create_immutable(&keys::get_object_key(object), bytes.clone()).await?;
         self.shared.counters.uploaded_segment_count.add(1);
         self.shared.counters.uploaded_segment_bytes.add(bytes.len());
         if self.is_caching_uploads {
+            if self.monitor.is_some() {
+                self.shared.disk.iter().for_each(DiskCache::expect_checkpoint_segment);
+            }
             self.cache_object(object, bytes);
         }
         Ok(())
@@ -344,6 +369,13 @@ impl ObjectCache {
             false => &self.shared.large_segment_reserve,
         };
         reserve.reserve(TenantId(volume.0), length.try_into().unwrap_or(u32::MAX)).await
+    }
+
+    /// Reserves the buffer for the blocks that a checkpoint reads at once. It must precede every
+    /// reservation of a segment. The callers of other views bound their own memory.
+    pub(crate) async fn reserve_copy_buffer(&self, length: u32) -> Option<FairPermit> {
+        self.monitor.as_ref().filter(|_| length > 0)?;
+        Some(self.shared.copy_budget.reserve(self.tenant, length).await)
     }
 
     /// Returns `None` if a further readahead or neighborhood prefetch must be skipped.

@@ -16,7 +16,7 @@ use snapdisk_records::ObjectError;
 use super::disk::DiskCache;
 use super::extent::{Extent, contains_location};
 use super::fetch::{FetchKind, MAX_GAP_BYTES, find_copy_key, get_fetch_weight, plan_request};
-use super::{ObjectCache, WorkMeter};
+use super::{ObjectCache, StoreRequest, WorkMeter};
 
 /// A read of more blocks is part of a scan, and its blocks do not enter the block cache.
 const MAX_SMALL_READ_BLOCK_COUNT: usize = 16;
@@ -194,7 +194,10 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
                 (count, Either::Right(object_cache.fetch_on_demand(extent)))
             };
             let group = &rest[..count];
-            fetches.push(async move { (group, fetch.await) });
+            fetches.push(async move {
+                let _request = object_cache.track_request(StoreRequest::Read(first));
+                (group, fetch.await)
+            });
             rest = &rest[count..];
         }
         let mut fetches = stream::iter(fetches).buffer_unordered(FETCH_CONCURRENCY).boxed();
@@ -449,9 +452,11 @@ impl ObjectCache {
             if self.extent_source.is_some() {
                 return self.get_extent(extent, FetchKind::Demand).await;
             }
+            if self.can_share_log_window(extent) {
+                return self.fetch_logged_extent(extent).boxed().await;
+            }
             // These reads are background work, which must not queue ahead of clients.
-            let tenant = self.get_tenant(extent.object);
-            let _permit = self.get_unshared_budget().reserve(tenant, weight).await;
+            let _permit = self.reserve_unshared_fetch(extent).await;
             self.pace_transfer(extent.length).await;
             return self.get_extent(extent, FetchKind::Demand).await;
         }

@@ -1,7 +1,6 @@
 //! Open bugs. Each test is named for the correct behaviour, and expects the symptom of its bug.
 
-mod overload;
-mod shared_stalls;
+pub(crate) mod shared_stalls;
 mod wrong_reports;
 
 use snapdisk_api::{CreateSnapshotRequest, ErrorCode, RequestId};

@@ -7,6 +7,7 @@ mod admission;
 mod backups;
 mod bandwidth;
 mod bucket_copies;
+mod checkpoint_scheduling;
 mod compaction;
 mod connections;
 mod damaged_logs;

@@ -12,6 +12,7 @@
 
 mod circuit_breaker;
 mod congestion;
+mod failing_uploads;
 mod priority;
 mod queue;
 mod transfer_window;
@@ -25,6 +26,7 @@ use snapdisk_runtime::Runtime;
 
 use self::circuit_breaker::CircuitBreaker;
 use self::congestion::CongestionMonitor;
+use self::failing_uploads::FailingUploads;
 use self::priority::CONGESTED_SHARE;
 pub use self::priority::Priority;
 use self::queue::{RequestQueue, Ticket};
@@ -50,6 +52,7 @@ pub(crate) struct ShardScheduler {
     write_breaker: CircuitBreaker,
     /// For each priority, that of GETs and that of PUTs.
     windows: [[TransferWindow; 2]; Priority::ALL.len()],
+    pub failing_uploads: FailingUploads,
     state: Mutex<State>,
 }
 
@@ -92,7 +95,8 @@ impl ShardScheduler {
         });
         let (read_breaker, write_breaker) = Default::default();
         let windows = from_fn(|_| from_fn(|_| TransferWindow::new(runtime.clone())));
-        Self { runtime, shard_count, read_breaker, write_breaker, windows, state }
+        let failing_uploads = FailingUploads::default();
+        Self { runtime, shard_count, read_breaker, write_breaker, windows, failing_uploads, state }
     }
 
     pub(crate) fn is_congested(&self) -> bool {

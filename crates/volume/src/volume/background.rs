@@ -3,23 +3,24 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::future::pending;
-use std::pin::pin;
 use std::time::Duration;
 
-use snapdisk_blockmap::map::{Relocation, prefetch_upper_pages};
+use snapdisk_blockmap::map::prefetch_upper_pages;
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::{EntryNumber, LogId};
 use snapdisk_log::lease::Fenced;
 use snapdisk_runtime::Instant;
 
 use super::checkpoint::keep_manifest;
+use super::checkpoint_upload::CheckpointPlan;
 use super::pause::MAX_PAUSED_BLOCK_COUNT;
 use super::state::{CheckpointStatus, State};
 use super::{DetachKind, Volume, VolumeError};
+use crate::checkpoint_scheduler::CheckpointClass;
 use crate::config::CommitMode;
 use crate::context::Context;
 
-/// A slower checkpoint continues without its slot, since a manifest write is retried for ever.
+/// A job's slower checkpoint continues without its slot, since a manifest write is retried for ever.
 const CHECKPOINT_SLOT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The duration of a paced upload.
 const MAX_CHECKPOINT_SPACING: Duration = Duration::from_secs(1);
@@ -60,6 +61,12 @@ impl Volume {
         if log == self.0.log.get_id() {
             self.0.state.update(|state| state.expire_log_entries(generation_ends));
         }
+    }
+
+    /// Applies the server's current level of dirty blocks.
+    pub(crate) fn refresh_dirty_level(&self, volume_count: u64) {
+        let total = &self.0.context.dirty_block_total;
+        self.0.state.update(|state| state.set_dirty_level(total.get_level(), volume_count));
     }
 
     /// An error is left to the checkpoint that needs the page.
@@ -104,7 +111,7 @@ impl Volume {
     }
 
     async fn checkpoint_periodically(&self) {
-        let Context { runtime, config, background_checkpoint_slots, .. } = &*self.0.context;
+        let Context { runtime, config, .. } = &*self.0.context;
         let factor = if self.is_replicated() { REPLICATED_INTERVAL_FACTOR } else { 1 };
         let interval = config.checkpoint_interval * factor;
         // The first delay is random, so that volumes that start together do not stay in phase.
@@ -137,20 +144,15 @@ impl Volume {
             if self.is_replicated() && self.wait_for_outage_recovery().await.is_err() {
                 return;
             }
+            let plan = self.plan_paced_checkpoint(CheckpointClass::Periodic);
+            let ticket = plan.ticket.clone();
             // A checkpoint that a flush waits for is not background work.
-            let queued_at = runtime.now();
-            let slot = match self.0.state.read(|state| state.commit_mode) {
-                CommitMode::SharedLog => Some(background_checkpoint_slots.acquire().await),
-                CommitMode::CheckpointPerFlush => None,
-            };
-            let mut checkpoint =
-                pin!(self.run_serialized(move |it| it.checkpoint_or_spill(queued_at)));
-            let result = runtime.timeout(CHECKPOINT_SLOT_TIMEOUT, &mut checkpoint).await;
-            drop(slot);
-            let result = match result {
-                Ok(result) => result,
-                Err(_) => checkpoint.await,
-            };
+            if self.0.state.read(|state| state.commit_mode) == CommitMode::SharedLog {
+                ticket.acquire_periodic_slot().await;
+            }
+            let checkpoint = self.run_serialized(move |it| it.checkpoint_or_spill(plan));
+            let result = ticket.limit_idle_slot(checkpoint).await;
+            drop(ticket);
             // The checkpoints that a store outage has delayed all end together.
             if runtime.now() - due_at > max_jitter {
                 max_jitter = initial_jitter;
@@ -197,8 +199,8 @@ impl Volume {
         if self.get_status().dirty_block_count <= MAX_PAUSED_BLOCK_COUNT {
             return Ok(());
         }
-        let queued_at = self.0.context.runtime.now();
-        self.run_serialized(move |volume| volume.checkpoint_or_spill(queued_at)).await
+        let plan = self.plan_paced_checkpoint(CheckpointClass::Requested);
+        self.run_serialized(move |volume| volume.checkpoint_or_spill(plan)).await
     }
 
     /// Like [`Self::prepare_checkpoint`], for one volume at a time. A job reaches all volumes at once,
@@ -224,7 +226,7 @@ impl Volume {
     /// Returns whether other work waits, or soon will, for the background checkpoint in progress.
     fn is_checkpoint_awaited(&self) -> bool {
         self.is_checkpoint_urgent()
-            || self.0.context.background_checkpoint_slots.available_permits() == 0
+            || self.0.context.checkpoint_scheduler.are_periodic_slots_exhausted(self.0.shard_index)
     }
 
     /// Like [`Self::is_checkpoint_awaited`], but ignores the checkpoints of other volumes.
@@ -269,16 +271,18 @@ impl Volume {
         }
     }
 
-    /// Returns the checkpoint's error even if the spill succeeds.
-    async fn checkpoint_or_spill(self, queued_at: Instant) -> Result<(), VolumeError> {
+    fn plan_paced_checkpoint(&self, class: CheckpointClass) -> CheckpointPlan {
         let volume = self.clone();
         let paced_cache =
             self.0.context.object_cache.pace_uploads(move || volume.is_checkpoint_awaited());
         let volume = self.clone();
-        let paced_cache = paced_cache.assign_checkpoint(move || volume.is_checkpoint_urgent());
-        let result = self
-            .write_checkpoint_through(paced_cache, queued_at, Relocation::default(), keep_manifest)
-            .await;
+        let object_cache = paced_cache.assign_checkpoint(move || volume.is_checkpoint_urgent());
+        CheckpointPlan { object_cache, ..self.plan_awaited_checkpoint(class) }
+    }
+
+    /// Returns the checkpoint's error even if the spill succeeds.
+    async fn checkpoint_or_spill(self, plan: CheckpointPlan) -> Result<(), VolumeError> {
+        let result = self.write_planned_checkpoint(plan, keep_manifest).await;
         if let Err(VolumeError::Object(_)) = result {
             self.spill_writes().await?;
         }

@@ -1,32 +1,21 @@
 //! Manifest changes by the owner: checkpoints, edits, compaction and release.
 
 use std::convert::Infallible;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
-use snapdisk_blockmap::map::{Change, Relocation, write_root};
-use snapdisk_blockmap::object_cache::ObjectCache;
+use snapdisk_blockmap::map::Relocation;
 use snapdisk_catalog::LOSS_REPLY_DELAY;
 use snapdisk_format::manifest::write_loss::Committer;
 use snapdisk_format::manifest::{Manifest, VolumeState};
-use snapdisk_format::root::Root;
-use snapdisk_format::{BlockIndex, ObjectId};
 use snapdisk_log::WritePosition;
-use snapdisk_records::{ManifestCommit, ObjectError, SwapOutcome, archive_manifest_requests};
-use snapdisk_runtime::Instant;
+use snapdisk_records::{ManifestCommit, SwapOutcome, archive_manifest_requests};
 use tokio::sync::oneshot;
 
-use super::batch::{Batch, EVICTED_BATCH_POLL_INTERVAL, Source};
-use super::overlay::Layer;
+use super::checkpoint_upload::CheckpointPlan;
 use super::state::{FrozenWrites, State};
 use super::{Reply, Volume, VolumeError};
-
-const EXTENTS_PER_YIELD: usize = 2048;
-/// After this time, which includes its wait for a slot, a checkpoint competes equally with requests
-/// for the CPUs. Otherwise its log entries could leave the cache. A paced upload takes half as long.
-const MAX_LOW_PRIORITY_DURATION: Duration = Duration::from_secs(2);
+use crate::checkpoint_scheduler::CheckpointClass;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum UpdateKind {
@@ -64,7 +53,10 @@ impl Volume {
             UpdateKind::Checkpoint if volume.0.state.read(State::is_replay_pending) => {
                 Err(VolumeError::ReplayPending)
             }
-            UpdateKind::Checkpoint => volume.write_checkpoint(Relocation::default(), edit).await,
+            UpdateKind::Checkpoint => {
+                let plan = volume.plan_awaited_checkpoint(CheckpointClass::Requested);
+                volume.write_planned_checkpoint(plan, edit).await
+            }
         })
         .await
     }
@@ -90,13 +82,10 @@ impl Volume {
     /// requests for its segments keep failing outside an outage.
     pub async fn compact(&self, relocation: Relocation) -> Result<(), VolumeError> {
         self.run_serialized(async move |volume| {
-            let object_cache =
-                volume.0.context.object_cache.limit_retries().assign_checkpoint(|| true);
-            let now = volume.0.context.runtime.now();
-            volume
-                .write_checkpoint_through(object_cache, now, relocation, keep_manifest)
-                .await
-                .map(drop)
+            let plan = volume.plan_awaited_checkpoint(CheckpointClass::Requested);
+            let object_cache = plan.object_cache.limit_retries();
+            let plan = CheckpointPlan { object_cache, relocation, ..plan };
+            volume.write_planned_checkpoint(plan, keep_manifest).await.map(drop)
         })
         .await
     }
@@ -222,35 +211,25 @@ impl Volume {
         }
     }
 
-    /// Uploads all applied writes, then stores the new root together with `edit`.
+    /// Uploads all applied writes, then stores the new root together with `edit`. It is for a pause.
     pub(super) async fn write_checkpoint<T, E>(
         &self,
         relocation: Relocation,
         edit: impl FnOnce(&mut Manifest) -> Result<T, E>,
     ) -> Result<Result<T, E>, VolumeError> {
-        let object_cache = self.0.context.object_cache.assign_checkpoint(|| true);
-        self.write_checkpoint_through(object_cache, self.0.context.runtime.now(), relocation, edit)
-            .await
+        let plan = self.plan_awaited_checkpoint(CheckpointClass::Exclusive);
+        self.write_planned_checkpoint(CheckpointPlan { relocation, ..plan }, edit).await
     }
 
-    /// Like [`Self::write_checkpoint`], with a view of the object cache for the uploads.
-    pub(super) async fn write_checkpoint_through<T, E>(
+    /// Like [`Self::write_checkpoint`], for any class.
+    pub(super) async fn write_planned_checkpoint<T, E>(
         &self,
-        object_cache: ObjectCache,
-        queued_at: Instant,
-        relocation: Relocation,
+        plan: CheckpointPlan,
         edit: impl FnOnce(&mut Manifest) -> Result<T, E>,
     ) -> Result<Result<T, E>, VolumeError> {
         let frozen = self.freeze_writes().await?;
         let mut next = self.get_manifest().value.clone();
-        let upload = self.clone().upload_layer(
-            object_cache,
-            frozen.layer.clone(),
-            next.root.clone(),
-            relocation,
-        );
-        let deadline = queued_at + MAX_LOW_PRIORITY_DURATION;
-        next.root = self.0.context.runtime.spawn_background_until(deadline, upload).await?;
+        next.root = Box::pin(self.upload_layer(plan, &frozen.layer, &next.root)).await?;
         next.spill = None;
         next.replay.clear();
         self.0.state.read(|state| {
@@ -272,35 +251,6 @@ impl Volume {
         let frozen = self.0.state.update(State::freeze_writes)?;
         self.0.state.wait_for_uploads(frozen.end.sequence).await;
         Ok(frozen)
-    }
-
-    async fn upload_layer(
-        self,
-        object_cache: ObjectCache,
-        layer: Arc<Layer>,
-        base: Root,
-        relocation: Relocation,
-    ) -> Result<Root, ObjectError> {
-        let changes = self.list_changes(&layer).await;
-        let allocate_segment = || self.0.state.update(State::allocate_segment);
-        // The compaction of an unused volume must not evict what the clients of others read.
-        let is_cached = relocation.items.is_empty() || self.get_status().session_count > 0;
-        let object_cache = object_cache.set_upload_caching(is_cached);
-        write_root(&object_cache, &base, changes, &relocation, &allocate_segment).await
-    }
-
-    pub(super) async fn list_changes(&self, layer: &Layer) -> Vec<Change> {
-        let mut changes = Vec::new();
-        for (position, (extent, batch)) in (1..).zip(layer.iterate_extents()) {
-            // An evicted batch is copied from its entry, once that is stored.
-            while !append_changes(&mut changes, batch, extent.clone()) {
-                self.0.context.runtime.sleep(EVICTED_BATCH_POLL_INTERVAL).await;
-            }
-            if position % EXTENTS_PER_YIELD == 0 {
-                self.0.context.runtime.yield_now().await;
-            }
-        }
-        changes
     }
 
     /// Stores `next` with `edit` applied, or without it if it fails or its pause has been revoked.
@@ -370,27 +320,6 @@ impl Volume {
         drop(buffers);
         Ok(output)
     }
-}
-
-/// Returns `false`, and appends nothing, if `batch` is evicted.
-fn append_changes(changes: &mut Vec<Change>, batch: &Batch, extent: Range<BlockIndex>) -> bool {
-    let mut is_evicted = false;
-    batch.visit_sources(extent, &mut |blocks, source| {
-        let block = blocks.start;
-        changes.push(match source {
-            Source::Evicted(_) => {
-                is_evicted = true;
-                return;
-            }
-            Source::Zeros => Change::Zero(blocks),
-            Source::Raw(data) => Change::Raw { first_block: block, data },
-            Source::Stored(location, _) => match location.object {
-                ObjectId::LogEntry { .. } => Change::Copy { block, location },
-                ObjectId::Segment(_) => Change::Reference { block, location },
-            },
-        });
-    });
-    !is_evicted
 }
 
 pub(super) fn keep_manifest(_: &mut Manifest) -> Result<(), Infallible> {

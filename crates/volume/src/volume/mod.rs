@@ -5,6 +5,8 @@ mod attachment;
 mod background;
 mod batch;
 mod checkpoint;
+mod checkpoint_upload;
+mod commit_throttle;
 mod commit_times;
 mod error;
 mod extent_map;
@@ -29,6 +31,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use snapdisk_blockmap::reader::VolumeReader;
+use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::log::BatchRecord;
 use snapdisk_format::manifest::write_loss::WriteLoss;
 use snapdisk_format::manifest::{Durability, IoTotals, Manifest};
@@ -61,6 +64,8 @@ struct Shared {
     id: VolumeId,
     epoch: Epoch,
     class: Durability,
+    /// Of the manifest and the segments.
+    shard_index: usize,
     context: Arc<Context>,
     /// The log that the manifest names as the owner's. Every reply needs its lease.
     log: Arc<Log>,
@@ -70,6 +75,7 @@ struct Shared {
     flush_count: Counter,
     io_totals: parking_lot::Mutex<IoTotals>,
     commit_times: parking_lot::Mutex<CommitTimes>,
+    last_logged_batches: parking_lot::Mutex<commit_throttle::LoggedBatches>,
     /// Held for the whole of a manifest update, so that one CAS is pending at a time.
     manifest_lock: manifest_lock::ManifestLock,
     compaction_lock: tokio::sync::Mutex<()>,
@@ -131,14 +137,16 @@ impl Volume {
             id,
             epoch,
             class,
+            shard_index: context.store.get_shard_index(&get_manifest_key(id)),
+            state: StateCell::new(state, shared.clone(), context.dirty_block_total.clone()),
             context,
             log,
             registry: Arc::downgrade(registry),
             reader,
-            state: StateCell::new(state, shared.clone()),
             flush_count: Counter::default(),
             io_totals,
             commit_times: Default::default(),
+            last_logged_batches: Default::default(),
             manifest_lock: Default::default(),
             compaction_lock: Default::default(),
             snapshot_hold: Arc::default(),
@@ -148,6 +156,7 @@ impl Volume {
         shared.log.add_source(id, Arc::<Shared>::downgrade(&shared));
         let volume = Self(shared);
         registry.insert_volume(&volume)?;
+        volume.refresh_dirty_level(registry.count_volumes());
         volume.start_background_tasks();
         Ok(volume)
     }

@@ -42,6 +42,10 @@ impl Layer {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.iterate_extents().next().is_none()
+    }
+
     pub fn iterate_extents(&self) -> impl Iterator<Item = (Range<BlockIndex>, &Batch)> {
         self.0
             .iterate_extents(BlockIndex(0)..BlockIndex::MAX)

@@ -14,6 +14,7 @@ use snapdisk_log::{
 };
 
 use super::batch::{Batch, BatchEncoder, Source};
+use super::commit_throttle::LoggedBatches;
 use super::state::{BulkUpload, Scheduler, State, StreamedBatch};
 use super::{Shared, Volume};
 use crate::context::Context;
@@ -23,8 +24,15 @@ const BLOCKS_PER_YIELD: usize = 64;
 
 impl RecordSource for Shared {
     fn take_batches(&self, number: EntryNumber) -> Vec<LogBatch> {
-        let enqueued_at = self.commit_times.lock().record_dequeue(self.context.runtime.now());
-        let batches = self.state.update(|state| state.take_batches(number));
+        let taken_at = self.context.runtime.now();
+        let enqueued_at = self.commit_times.lock().record_dequeue(taken_at);
+        // Within the update, whose end can enqueue the volume again.
+        let batches = self.state.update(|state| {
+            let batches = state.take_batches(number);
+            let byte_count = batches.iter().map(LogBatch::get_inline_bytes).sum();
+            *self.last_logged_batches.lock() = LoggedBatches { taken_at, byte_count };
+            batches
+        });
         self.commit_times.lock().measure_batches(enqueued_at, &batches);
         batches
     }
@@ -60,6 +68,15 @@ impl Scheduler for Shared {
     fn enqueue_for_log(self: Arc<Self>) {
         let prior_wait = self.commit_times.lock().record_enqueue(self.context.runtime.now());
         let prior_wait = prior_wait.filter(|_| self.state.read(State::has_one_volatile_write));
+        if self.find_commit_delay().is_some() {
+            self.context.runtime.mark_coverage("commit_throttled");
+            return Volume(self.clone()).spawn_until_ended(async move {
+                while let Some(delay) = self.find_commit_delay() {
+                    self.context.runtime.sleep(delay).await;
+                }
+                self.log.enqueue_source(Arc::<Self>::downgrade(&self));
+            });
+        }
         self.log.enqueue_source(Arc::<Self>::downgrade(&self));
         if let Some(duration) = prior_wait {
             self.log.report_prior_wait(duration);

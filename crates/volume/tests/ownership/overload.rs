@@ -55,9 +55,8 @@ fn checkpoints_keep_up_while_background_threads_are_starved() {
     });
 }
 
-/// A known issue: each volume's share is at least a 64th of the budget. Writes stall at three shares.
+/// Each volume's own share is at least a 64th of the budget.
 #[test]
-#[should_panic(expected = "the dirty blocks exceed three times their budget")]
 fn dirty_blocks_of_many_volumes_stay_within_their_budget() {
     run_test(async |mut fixture| {
         fixture.config.dirty_block_budget = 640;

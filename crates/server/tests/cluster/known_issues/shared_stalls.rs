@@ -11,28 +11,27 @@ use snapdisk_format::catalog::get_name_key;
 use snapdisk_format::keys::get_log_state_key;
 use snapdisk_nbd::{Client, Command, Request};
 use snapdisk_server::{Server, ServerConfig};
-use snapdisk_store::Operation;
 
 use crate::harness::*;
-use crate::isolation::{create_data, measure_seconds};
+use crate::isolation::create_data;
 use crate::replica_sets::use_separate_domains;
 use crate::replicated_takeover::connect_replicated_volume;
 
 const MIB: u64 = 1 << 20;
 
-pub(super) fn disable_compression(config: &mut ServerConfig) {
+pub(crate) fn disable_compression(config: &mut ServerConfig) {
     config.object_cache.is_compression_enabled = false;
 }
 
 /// Writes the first `mebibyte_count` MiB of the volume, and flushes.
-pub(super) async fn commit_mebibytes(client: &Client, mebibyte_count: u64) {
+pub(crate) async fn commit_mebibytes(client: &Client, mebibyte_count: u64) {
     let data = create_data(1, MIB);
     let writes = (0..mebibyte_count).map(|index| client.write(index * MIB, data.clone()));
     try_join_all(writes).await.unwrap();
     client.flush().await.unwrap();
 }
 
-pub(super) async fn create_snapshot(
+pub(crate) async fn create_snapshot(
     cluster: &Cluster,
     index: usize,
     volume: &str,
@@ -48,12 +47,12 @@ fn send_read(client: &Client, mebibyte_index: u64) -> impl Future + use<> {
     client.send(Request::new(Command::Read, mebibyte_index * MIB, MIB as u32), Bytes::new())
 }
 
-fn get_log_shard(cluster: &Cluster, index: usize) -> usize {
+pub(crate) fn get_log_shard(cluster: &Cluster, index: usize) -> usize {
     let log = cluster.nodes[index].server.get_statistics().engine.log;
     cluster.store.get_shard_index(&get_log_state_key(log))
 }
 
-fn start_shard_outage(cluster: &Cluster, shard_index: usize) {
+pub(crate) fn start_shard_outage(cluster: &Cluster, shard_index: usize) {
     let shard = &cluster.shards[shard_index];
     shard.set_config(FaultConfig { is_unavailable: true, ..shard.get_config() });
 }
@@ -61,32 +60,6 @@ fn start_shard_outage(cluster: &Cluster, shard_index: usize) {
 fn find_name_outside_shard(cluster: &Cluster, shard_index: usize) -> String {
     let mut names = (0..).map(|index| format!("v{index}"));
     names.find(|name| cluster.store.get_shard_index(&get_name_key(name)) != shard_index).unwrap()
-}
-
-#[test]
-#[should_panic(expected = "another volume's failing uploads delayed a commit")]
-fn failing_segment_uploads_delay_no_commit_of_another_volume() {
-    run_seed(0, 1, 0, disable_compression, async |cluster| {
-        let clients = cluster.connect_new_volumes(0, 2).await;
-        cluster.nodes[0].set_store_faults(FaultConfig {
-            key_substring: cluster.read_manifest("v0").await.id.to_string(),
-            operations: vec![Operation::Put],
-            hang_probability: 1.0,
-            ..Default::default()
-        });
-        let commit_repeatedly = async {
-            for _ in 0..60 {
-                let seconds = measure_seconds(cluster, commit_mebibytes(&clients[1], 8)).await;
-                assert!(seconds < 4.0, "another volume's failing uploads delayed a commit");
-                cluster.sleep(0.5).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = commit_repeatedly => {}
-            () = commit_mebibytes(&clients[0], 64) => panic!("the failing volume has committed"),
-        }
-    });
 }
 
 #[test]
@@ -153,35 +126,5 @@ fn snapshot_of_a_replicated_volume_needs_no_shard_of_its_owners_log() {
         let snapshot = create_snapshot(cluster, 1, &name);
         let result = cluster.runtime.timeout(Duration::from_secs(20), snapshot).await;
         result.expect("the snapshot waited for the shard of the owner's log").unwrap();
-    });
-}
-
-#[test]
-#[should_panic(expected = "the snapshot waited for another shard's checkpoints")]
-fn outage_of_one_shard_stops_no_checkpoint_on_another() {
-    // Like a disk cache, this holds the log for a whole checkpoint interval.
-    let configure = |config: &mut ServerConfig| {
-        disable_compression(config);
-        config.object_cache.memory_cache_bytes = 4 << 30;
-    };
-    run_seed(0, 1, 2, configure, async |cluster| {
-        let failed_shard = 1 - get_log_shard(cluster, 0);
-        let clients = cluster.connect_new_volumes(0, 40).await;
-        let mut healthy_names = Vec::from_iter((0..40).map(|index| format!("v{index}")));
-        healthy_names.retain(|it| cluster.store.get_shard_index(&get_name_key(it)) != failed_shard);
-        start_shard_outage(cluster, failed_shard);
-        let data = create_data(1, 512 << 10);
-        for index in 0..50 {
-            let commit = async |client: &Client| {
-                client.write(index * MIB, data.clone()).await.unwrap();
-                client.flush().await.unwrap();
-            };
-            join_all(clients.iter().map(commit)).await;
-            cluster.sleep(1.0).await;
-        }
-        let snapshots =
-            try_join_all(healthy_names.iter().map(|it| create_snapshot(cluster, 0, it)));
-        let result = cluster.runtime.timeout(Duration::from_secs(30), snapshots).await;
-        result.expect("the snapshot waited for another shard's checkpoints").unwrap();
     });
 }

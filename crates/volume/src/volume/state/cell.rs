@@ -13,6 +13,7 @@ use super::batches::{BulkUpload, PipelineWork, StreamedBatch};
 use super::checkpoint::CheckpointStatus;
 use super::users::GatewayAbsence;
 use super::{Phase, State};
+use crate::dirty_blocks::DirtyBlockTotal;
 
 /// Starts the I/O that an update has made possible. It is called without the lock.
 pub(in crate::volume) trait Scheduler: Send + Sync {
@@ -31,6 +32,7 @@ pub(in crate::volume) struct StateCell {
     current: Mutex<(State, Conditions)>,
     signals: Signals,
     scheduler: Weak<dyn Scheduler>,
+    dirty_block_total: Arc<DirtyBlockTotal>,
 }
 
 /// Everything in the state that a task can wait for.
@@ -40,6 +42,8 @@ struct Conditions {
     is_paused: bool,
     is_replay_pending: bool,
     is_write_stalled: bool,
+    /// Zero once the epoch has ended.
+    dirty_block_count: u64,
     manifest_version: u64,
     has_unflushed_writes: bool,
     durable_sequence: WriteSequence,
@@ -69,6 +73,7 @@ impl Conditions {
             is_paused: matches!(state.phase, Phase::Paused),
             is_replay_pending: state.is_replay_pending,
             is_write_stalled: state.is_write_stalled(),
+            dirty_block_count: if state.is_ended() { 0 } else { state.get_dirty_block_count() },
             manifest_version: state.manifest.version,
             has_unflushed_writes: state.applied.sequence > state.flush_target,
             durable_sequence: state.durable.sequence,
@@ -108,9 +113,19 @@ impl Signals {
 }
 
 impl StateCell {
-    pub fn new(state: State, scheduler: Weak<dyn Scheduler>) -> Self {
+    pub fn new(
+        state: State,
+        scheduler: Weak<dyn Scheduler>,
+        dirty_block_total: Arc<DirtyBlockTotal>,
+    ) -> Self {
         let conditions = Conditions::new(&state);
-        Self { current: Mutex::new((state, conditions)), signals: Signals::default(), scheduler }
+        dirty_block_total.replace_count(0, conditions.dirty_block_count);
+        Self {
+            current: Mutex::new((state, conditions)),
+            signals: Signals::default(),
+            scheduler,
+            dirty_block_total,
+        }
     }
 
     pub fn read<R>(&self, query: impl FnOnce(&State) -> R) -> R {
@@ -128,6 +143,9 @@ impl StateCell {
         let new = Conditions::new(state);
         let old = std::mem::replace(conditions, new);
         drop(guard);
+        if new.dirty_block_count != old.dirty_block_count {
+            self.dirty_block_total.replace_count(old.dirty_block_count, new.dirty_block_count);
+        }
         self.start_work(work);
         self.signals.wake_waiters(&old, &new);
         result

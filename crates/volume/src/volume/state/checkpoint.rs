@@ -13,8 +13,10 @@ use snapdisk_runtime::{Instant, Runtime};
 
 use super::State;
 use crate::config::CommitMode;
+use crate::dirty_blocks::DirtyLevel;
 use crate::volume::error::VolumeError;
 use crate::volume::overlay::Layer;
+use crate::volume::pause::MAX_PAUSED_BLOCK_COUNT;
 
 /// A volume checkpoints once it needs a log entry from this many generations ago, which leaves it a
 /// third of the log cache's retention time before that entry's eviction.
@@ -64,6 +66,30 @@ impl State {
     /// Reports whether writes must wait for a checkpoint.
     pub fn is_write_stalled(&self) -> bool {
         self.get_dirty_block_count() >= DIRTY_STALL_FACTOR * self.dirty_block_limit
+            || self.get_dirty_level() == DirtyLevel::Full
+    }
+
+    fn is_dirty_limit_reached(&self) -> bool {
+        self.get_dirty_block_count() >= self.dirty_block_limit
+            || self.get_dirty_level() >= DirtyLevel::High
+    }
+
+    fn get_dirty_level(&self) -> DirtyLevel {
+        let (level, min_block_count) = self.dirty_level;
+        if self.get_dirty_block_count() >= min_block_count { level } else { DirtyLevel::Normal }
+    }
+
+    /// The limits of fewer volumes than the largest share count bound their total already.
+    pub fn set_dirty_level(&mut self, level: DirtyLevel, volume_count: u64) {
+        self.dirty_level = match volume_count > BUDGET_SHARE_COUNTS.1 {
+            true => (level, (self.config.dirty_block_budget / volume_count).max(1)),
+            false => Default::default(),
+        };
+    }
+
+    /// A small checkpoint, or that of a pause, waits only for its memory.
+    pub fn needs_checkpoint_slot(&self) -> bool {
+        self.frozen_block_count > MAX_PAUSED_BLOCK_COUNT && self.check_serving().is_some()
     }
 
     pub fn is_stalled_by_damage(&self) -> bool {
@@ -113,7 +139,7 @@ impl State {
     /// Returns whether requests or a closed log depend on the end of the checkpoint in progress.
     pub fn is_checkpoint_awaited(&self) -> bool {
         self.commit_mode == CommitMode::CheckpointPerFlush
-            || self.get_dirty_block_count() >= self.dirty_block_limit
+            || self.is_dirty_limit_reached()
             || !self.manifest.replay.is_empty()
     }
 
@@ -129,7 +155,7 @@ impl State {
             is_flush_waiting,
             is_urgent: is_flush_waiting
                 || self.needs_entry_below(self.first_unexpired_entry)
-                || self.get_dirty_block_count() >= self.dirty_block_limit
+                || self.is_dirty_limit_reached()
                 || self.dirty.logged_bytes >= self.config.checkpoint_logged_bytes,
         }
     }

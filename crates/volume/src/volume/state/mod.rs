@@ -41,6 +41,7 @@ use self::write_cache::WriteCache;
 use super::error::VolumeError;
 use super::overlay::Overlay;
 use crate::config::{CommitMode, EngineConfig};
+use crate::dirty_blocks::DirtyLevel;
 
 pub(super) struct State {
     config: Arc<EngineConfig>,
@@ -105,6 +106,8 @@ pub(super) struct State {
     is_affected_by_outage: bool,
     /// The volume's share of the dirty block budget.
     dirty_block_limit: u64,
+    /// The server's level, and the count from which it applies to this volume.
+    dirty_level: (DirtyLevel, u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -194,6 +197,7 @@ impl State {
             frozen_block_count: 0,
             is_affected_by_outage: false,
             dirty_block_limit: config.dirty_block_budget,
+            dirty_level: Default::default(),
             manifest: Arc::new(manifest),
             config,
         }

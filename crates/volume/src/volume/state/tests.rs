@@ -17,6 +17,7 @@ use snapdisk_store::ETag;
 use super::{BulkUpload, LargeCommits, Scheduler, State, StateCell, StreamedBatch};
 use crate::buffer::WriteBuffer;
 use crate::config::EngineConfig;
+use crate::dirty_blocks::DirtyBlockTotal;
 use crate::large_commit_budget::LargeCommitBudget;
 use crate::volume::batch::Payload;
 use crate::volume::error::VolumeError;
@@ -71,7 +72,11 @@ fn run_test(config: EngineConfig, test: impl FnOnce(&StateCell, &WriteBuffer)) {
         let runtime = simulation.get_runtime();
         state = Some(State::new(&runtime, config.into(), large_commits, manifest, Vec::new()));
     });
-    let cell = StateCell::new(state.unwrap(), Weak::<NoScheduler>::new());
+    let cell = StateCell::new(
+        state.unwrap(),
+        Weak::<NoScheduler>::new(),
+        Arc::new(DirtyBlockTotal::new(1)),
+    );
     test(&cell, &WriteBuffer::new(1 << 20));
 }
 
