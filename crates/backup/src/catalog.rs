@@ -107,7 +107,7 @@ impl LocationClient {
     /// Rebuilds a missing or corrupt catalog, without storing the result.
     pub async fn read_catalog(&self) -> Result<Catalog, ObjectError> {
         match self.read_object(CATALOG_KEY).await {
-            Err(error) if error.is_damage() => self.rebuild_catalog().await,
+            Err(error) if error.is_damage() => self.rebuild_catalog(false).await,
             result => result,
         }
     }
@@ -168,7 +168,7 @@ impl LocationClient {
             return Ok(());
         };
         damage.require_proof()?;
-        let mut catalog = self.rebuild_catalog().await?;
+        let mut catalog = self.rebuild_catalog(damage.get_etag().is_some()).await?;
         // The first run of a location also finds no catalog.
         if self.swap_catalog(damage.get_etag(), &mut catalog).await? && catalog.last_run > 0 {
             tracing::warn!(location = self.name, "rebuilt the corrupt or missing {CATALOG_KEY}");

@@ -15,13 +15,16 @@ use crate::location::{Access, LocationClient};
 
 /// An index has about 100 bytes for each volume.
 const MAX_CONCURRENT_INDEX_READS: usize = 16;
+/// The runs without an object that a rebuild skips even if the wall clock is behind.
+const MIN_RUN_GAP: RunNumber = 1000;
 
 impl LocationClient {
-    /// Returns a catalog without open runs. It is empty if no run has stored an object.
-    pub async fn rebuild_catalog(&self) -> Result<Catalog, ObjectError> {
+    /// Returns a catalog without open runs. It is empty if no run has stored an object, unless
+    /// `is_corrupt` shows that a catalog has existed.
+    pub async fn rebuild_catalog(&self, is_corrupt: bool) -> Result<Catalog, ObjectError> {
         let keys = self.list_index_keys().await?;
         let last_writing_run = self.find_last_writing_run().await?;
-        let has_runs = !keys.is_empty() || last_writing_run.is_some();
+        let has_runs = is_corrupt || !keys.is_empty() || last_writing_run.is_some();
         let backups: Vec<_> = stream::iter(keys)
             .map(|key| self.read_recovered_backup(key))
             .buffered(MAX_CONCURRENT_INDEX_READS)
@@ -39,10 +42,11 @@ impl LocationClient {
         // No prune deletes the objects of a run above `last_run`.
         last_run = last_run.max(last_writing_run.unwrap_or(0));
         // The lost catalog may have had later runs, whose attempts or prunes may still be running. The
-        // Unix time is a gap that exceeds their count.
+        // Unix time in milliseconds exceeds their numbers, also those that an earlier rebuild has set.
         if has_runs {
             self.runtime.mark_coverage("backup_catalog_rebuilt");
-            last_run += self.runtime.get_unix_time().as_secs();
+            last_run =
+                (last_run + MIN_RUN_GAP).max(self.runtime.get_unix_time().as_millis() as u64);
         }
         Ok(Catalog { last_run, backups, ..Catalog::default() })
     }

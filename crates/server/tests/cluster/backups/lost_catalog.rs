@@ -107,6 +107,8 @@ fn paused_prune_stops_if_a_rebuilt_catalog_has_lower_run_numbers() {
             cluster.sleep(0.3).await;
             cluster.nodes[1].process.pause();
             bucket.set_latency(LATENCY);
+            // Only a wall clock that is behind gives lower numbers.
+            cluster.nodes[0].process.set_wall_clock_error(-600);
             delete_catalog(cluster).await;
             let backup = cluster.back_up_all().await;
             cluster.nodes[1].process.resume();
@@ -118,6 +120,27 @@ fn paused_prune_stops_if_a_rebuilt_catalog_has_lower_run_numbers() {
         assert!(cluster.has_content("b", &content).await);
         assert_eq!(result.unwrap_err().code, snapdisk_api::ErrorCode::Unavailable);
     });
+}
+
+#[test]
+fn run_numbers_keep_rising_after_rebuilds_whose_runs_have_left_no_object() {
+    for is_emptied in [false, true] {
+        run_configured_cluster(1, shrink_sizes, async |cluster| {
+            create_full_volume(cluster, "a").await;
+            let (first, objects) = (cluster.back_up_all().await, &cluster.backup_bucket.objects);
+            let mut pruned_ids = Vec::from_iter(is_emptied.then_some(first.id));
+            for _ in 0..2 {
+                delete_catalog(cluster).await;
+                pruned_ids.push(cluster.back_up_all().await.id);
+            }
+            cluster.prune_backups(&pruned_ids, None).await;
+            assert_eq!(objects.list_objects("backups/packs/").is_empty(), is_emptied);
+            cluster.sleep(5.0).await;
+            objects.put(CATALOG_KEY, "corrupt".into(), PutCondition::Always).await.unwrap();
+            let backup = cluster.back_up_all().await;
+            assert!(pruned_ids.iter().all(|&id| id < backup.id), "{pruned_ids:?}, {backup:?}");
+        });
+    }
 }
 
 #[test]
