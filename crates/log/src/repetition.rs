@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use snapdisk_format::log::SecondaryUse;
+use snapdisk_format::log::{SecondaryUse, encode_seal};
 use snapdisk_format::{EntryNumber, Feature, RecordNumber, keys};
 use snapdisk_store::ETag;
 
@@ -21,8 +21,10 @@ use crate::secondary::policy::UPLOAD_TIMEOUT;
 /// Multiplies `max_entries_in_flight`, so that with the defaults commits continue for as long as the lease.
 const WINDOW_FACTOR: usize = 3;
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
-/// Follows a deactivation or a failed probe. It bounds the time for which a failing shard is active.
-const ACTIVATION_INTERVAL: Duration = Duration::from_secs(5);
+/// Follows a deactivation or a failed probe.
+const MIN_ACTIVATION_INTERVAL: Duration = Duration::from_secs(5);
+/// Each activation without a successful upload doubles that interval, since a shard may refuse only entries.
+const MAX_ACTIVATION_INTERVAL: Duration = Duration::from_secs(320);
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
@@ -124,16 +126,18 @@ pub(crate) async fn manage_secondary(log: Arc<Log>, secondary: Arc<SecondaryShar
 /// See `models/secondary-use.pml`.
 async fn activate_on_demand(log: &Log, secondary: &SecondaryShard) -> Infallible {
     let (runtime, state) = (&log.runtime, &secondary.state);
-    let mut record = UseRecord::default();
+    let (mut record, mut interval) = (UseRecord::default(), MIN_ACTIVATION_INTERVAL);
     loop {
         let is_permitted = || log.store.is_feature_active(Feature::SecondaryShard);
         state.wait_until(|it| it.policy.is_secondary_needed(runtime.now()) && is_permitted()).await;
-        let [probe_key, _] = secondary.objects.get_keys(EntryNumber::MAX);
-        if matches!(runtime.timeout(PROBE_TIMEOUT, log.store.get(&probe_key)).await, Ok(Ok(_))) {
+        if probe_writes(log, secondary).await {
             record.store_use(log, true).await;
             log.secondary_use.store_set(true).await;
             runtime.record_event(&crate::events::SECONDARY_SHARD_ACTIVATED);
-            repeat_entries_while_needed(log, secondary).await;
+            interval = match repeat_entries_while_needed(log, secondary).await {
+                true => MIN_ACTIVATION_INTERVAL,
+                false => MAX_ACTIVATION_INTERVAL.min(interval * 2),
+            };
             let repeated_end = state.lock().repeated_end;
             while log.get_stored_end() < repeated_end {
                 runtime.sleep(BACKLOG_POLL_INTERVAL).await;
@@ -142,15 +146,26 @@ async fn activate_on_demand(log: &Log, secondary: &SecondaryShard) -> Infallible
             record.store_use(log, false).await;
             runtime.mark_coverage("secondary_shard_deactivated");
         }
-        runtime.sleep(ACTIVATION_INTERVAL).await;
+        runtime.sleep(interval).await;
     }
 }
 
-async fn repeat_entries_while_needed(log: &Log, SecondaryShard { state, .. }: &SecondaryShard) {
-    let runtime = &log.runtime;
+/// Reports whether the secondary shard stores a seal, as a takeover would need. No entry has its number.
+async fn probe_writes(log: &Log, secondary: &SecondaryShard) -> bool {
+    let [key, _] = secondary.objects.get_keys(EntryNumber::MAX);
+    let write = log.store.put_hint(&key, encode_seal(&key));
+    matches!(log.runtime.timeout(PROBE_TIMEOUT, write).await, Ok(Ok(())))
+}
+
+/// Returns whether any upload has succeeded.
+async fn repeat_entries_while_needed(
+    log: &Log,
+    SecondaryShard { state, .. }: &SecondaryShard,
+) -> bool {
+    let (runtime, activated_at) = (&log.runtime, log.runtime.now());
     state.update(|state| {
         state.is_active = true;
-        state.policy.record_activation(runtime.now());
+        state.policy.record_activation(activated_at);
     });
     let get_active_end = || state.lock().policy.get_active_end();
     while runtime.now() < get_active_end() {
@@ -159,6 +174,7 @@ async fn repeat_entries_while_needed(log: &Log, SecondaryShard { state, .. }: &S
     let mut state = state.lock();
     state.is_active = false;
     state.policy.record_deactivation();
+    state.policy.has_succeeded_after(activated_at)
 }
 
 /// The last [`SecondaryUse`] that the log has stored.

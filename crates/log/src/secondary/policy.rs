@@ -64,6 +64,10 @@ impl RepeatPolicy {
         self.last_success_time = now;
     }
 
+    pub fn has_succeeded_after(&self, time: Instant) -> bool {
+        self.last_success_time > time
+    }
+
     pub fn record_deactivation(&mut self) {
         (self.late_share, self.needed_until) = (0.0, Instant::default());
         self.secondary_latencies = LatencyTracker::default();

@@ -191,6 +191,17 @@ fn takeover_needs_no_secondary_shard_that_has_failed_before() {
 }
 
 #[test]
+fn secondary_shard_that_refuses_writes_is_not_activated() {
+    run_sharded_test(async |fixture| {
+        let outage = FaultConfig { operations: vec![Operation::Put], ..create_outage() };
+        fixture.shards[SECONDARY].faults.set_config(outage);
+        stall_primary_briefly(&fixture).await;
+        let key = keys::get_secondary_use_key(fixture.log.get_id());
+        assert_eq!(fixture.store.get(&key).await.unwrap(), None);
+    });
+}
+
+#[test]
 fn takeover_moves_both_objects_of_each_entry_to_the_primary_shard() {
     run_sharded_test(async |fixture| {
         let (source, number) = commit_only_on_secondary(&fixture).await;

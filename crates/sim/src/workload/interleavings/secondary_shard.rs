@@ -9,6 +9,7 @@ use snapdisk_format::keys::{
     ENTRY_COPIES_PREFIX, get_log_entry_key, get_log_entry_prefix, get_log_state_key,
     get_secondary_use_key, parse_secondary_key,
 };
+use snapdisk_format::log::SEAL_LENGTH;
 use snapdisk_store::{Operation, StoreBackend};
 use snapdisk_workload::BLOCK_BYTES;
 
@@ -158,6 +159,6 @@ impl Round<'_> {
             .store
             .get_memory_store()
             .list_objects(&format!("{ENTRY_COPIES_PREFIX}{log}-"));
-        objects.into_iter().map(|object| object.key).collect()
+        objects.into_iter().filter(|it| it.size_bytes != SEAL_LENGTH).map(|it| it.key).collect()
     }
 }
