@@ -29,4 +29,4 @@ The second wait normally ends once the backlog has been read. Here it was circul
 until its replies are sent, while those replies wait for it to read. `deletion_ends_the_wait_of_an_acknowledgement_for_a_backlog` shows
 that directly. The wait now ends with the deletion, since no backlog can be applied after it. The simulator's limit is unchanged.
 
-A move has the same circular wait, of at most 2 s. It stays, since the next owner still applies the backlog.
+A move had the same circular wait, of at most 2 s, which [was removed later](replies-waited-for-their-own-backlog.md).
