@@ -31,3 +31,19 @@ Untried: one server reads a closed log and sends each successor its part. Fewer 
 share theirs, which already get over 50 volumes each.
 
 **Test.** `busy_volumes_recover_from_the_loss_of_neighbours` is the expected failure in CI, at 3.6 to 3.9 s.
+
+## The tests of 150 servers at `bd374b6c`
+
+Each took about an hour of CPU in the dev profile. They failed with "Lose(15) stalled a commit for 3215.359 ms" (`store`) and for 3784.85 ms (`replicated`).
+A test checks its limits in order, so each message hides a second failure. The longest stall, in seconds:
+
+| Event | Limit | `store` | `replicated` |
+|---|---|---|---|
+| Kill | 3 | 0.8 | 0.6 |
+| Pause | 3 | 2.4 | 2.3 |
+| 15 lost | 3 | **3.2** | **3.8**, with the whole sets of 391 volumes |
+| 5 partitioned | 5 | **10.3**, with only 4 servers fenced | 3.3 |
+| Rolling restart | 1 | 0.4 | 0.3 |
+| Store outage of 30 s | 35; 1 | 31.7 | **33.2**, with a p99 of 1 ms |
+
+The two hidden failures were not diagnosed.
