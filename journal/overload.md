@@ -1,5 +1,7 @@
 # A server with more load than CPUs
 
+Partly superseded by [One design for all checkpoints of a server](checkpoint-scheduling.md).
+
 ## Problem
 
 [260 `store` volumes with file-like data](cpu-time-of-a-commit.md#ten-minutes-with-file-like-data) on two cores failed after 520 s, and the error's text was lost.
