@@ -33,23 +33,41 @@ Lease renewals and commits have neither. Whether an attempt counts as slow for t
 
 Release builds on four cores of a busy machine, one run each. The link is a token bucket with a queue of 50 ms in each direction, and the store has 50 ms of latency.
 TCP used BBR; the machine did not permit another algorithm. One client writes or reads 4 MiB at a time, while another volume commits ten times a second.
-The new build had a first limit of 32 MiB, and still hedged a body that was completely sent.
 
 | | Link use before | After | MiB carried before | After | Commit p90; longest, ms, before | After |
 |---|---|---|---|---|---|---|
-| Write of 120 MiB, 50 Mbit/s | | 93% | | 123 | | 116; 564 |
-| Cold read | | 94% | | 123 | | 123; 191 |
-| Write of 120 MiB, 100 Mbit/s | 23% | 89% | 532 | 122 | 376; 914 | 88; not recorded |
-| Cold read | 73% | 93% | 152 | 122 | 110; 113 | 109; 168 |
-| Write of 600 MiB, 500 Mbit/s | 69% | 81% | 824 | 702 | 76; 85 | 69; 80 |
-| Cold read | 83% | 84% | 637 | 608 | 88; 148 | 73; 89 |
+| Write of 120 MiB, 50 Mbit/s | | 93% | | 123 | | 128; 883 |
+| Cold read | | 94% | | 123 | | 117; 181 |
+| Write of 120 MiB, 100 Mbit/s | 23% | 89% | 532 | 122 | 376; 914 | 84; not recorded |
+| Cold read | 73% | 92% | 152 | 122 | 110; 113 | 117; 160 |
+| Write of 600 MiB, 500 Mbit/s | 69% | 90% | 824 | 609 | 76; 85 | 67; 88 |
+| Cold read | 83% | 85% | 637 | 609 | 88; 148 | 80; 104 |
 
-The backup of 768 MiB from three servers over 100 Mbit/s took 68 s instead of failing, and sent 769 MiB.
+The backup of 768 MiB from three servers over 100 Mbit/s took 67 s instead of failing, and sent 769 MiB. In virtual time, a restore uses 94% of 25 and of 50 Mbit/s.
+Checkpoints and compaction use the same code, and were not measured on such a link.
+
+## Cost
+
+On a link without a limit, three servers shared two cores, at a load average of about 50. The builds ran alternately. The new one had a first limit of 32 MiB, and still hedged a body that was completely sent.
+
+| | Before | After |
+|---|---|---|
+| `sequential-read` of 3 GiB: its fill, MiB/s | 607, 585, 515 | 725, 527, 492 |
+| Its reads, MiB/s | 491, 705, 449 | 678, 625, 436 |
+| `skewed`, over plain connections: commit p99, ms | 146, 148, 148 | 147, 147, 147 |
+| Read p50; p99, ms | 0.85, 0.99, 1.01; 6.1, 9.5, 9.9 | 0.88, 1.13, 0.98; 7.0, 9.1, 10.2 |
+| PUTs a second | 277, 277, 277 | 277, 276, 277 |
+| Cores | 0.83, 0.85, 0.85 | 0.86, 0.86, 0.83 |
+
+The noise of the sequential runs would hide a loss of 10%. A process's first burst of over 20 MiB can take one more round trip.
 
 ## Not fixed
 
 Log entries are exempt, and large ones still congest a slow link. When 60 volumes each flushed after every 512 KiB at 100 Mbit/s, 120 MiB took 41 s.
 Both copies of those entries need 20 s. The link carried 502 MiB, and another volume's commit took up to 14 s.
+
+A window knows nothing before its first transfer ends, and a bulk write starts with segments of 2 MiB. At 25 Mbit/s in virtual time, nine of them overflowed the link's queue once:
+a commit took 4 s, and two attempts of a lease renewal timed out. No server was fenced. At 50 Mbit/s, the longest commit took 0.9 s.
 
 ## Tests
 
