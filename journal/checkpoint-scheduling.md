@@ -85,11 +85,12 @@ What stands in the way is the CPU time of a cold read, and that nothing slows re
 
 ## What each change gains by itself
 
-Each was turned off in a temporary build, with all others on. The tests are in `crates/server/tests/cluster/checkpoint_scheduling.rs`, and use virtual time.
+Each was turned off in a temporary build, with all others on. Unless a row says otherwise, the tests are in `crates/server/tests/cluster/checkpoint_scheduling.rs`, and use virtual time.
 
 | Change | Measurement | Without it | With it |
 |---|---|---|---|
 | Log windows | GETs of 40 snapshots, for 4,000 uncached writes | 2,000 or more | Fewer than 2,000 |
+| Log windows | Real servers, the failover of 150 volumes at 512 MiB: the slowest 5 s once all commit again, of 3,200 commits a second | 1,283, since the throttle acts for 20 s | 3,117 |
 | No memory pressure on checkpoints | Six snapshots under pressure, which take 1.05 s otherwise | 2.7 s | Below 1.26 s |
 | Limits on the slots of requests | A move during 120 snapshots, which take 3.1 s | 3.1 s | Below half of the snapshots' time |
 | Throttle | Bytes that checkpoints fetch, beside segment PUTs of 2 s | 235 MiB | Below 10 MiB |
