@@ -9,6 +9,8 @@ use snapdisk_format::log::{BatchRecord, EntrySummary};
 pub(crate) struct RecentEntries {
     /// The stored entries from the highest `stored_end` of a stored entry on.
     summaries: VecDeque<EntrySummary>,
+    /// The entries that are built, but not stored.
+    unstored_summaries: VecDeque<EntrySummary>,
     stored_end: EntryNumber,
     /// The `stored_end` of the last entry that was built.
     summarized_end: EntryNumber,
@@ -22,17 +24,36 @@ impl RecentEntries {
         (self.stored_end, summaries.cloned().collect())
     }
 
-    /// Records that the oldest entry in flight is stored. `proven_end` is its `stored_end`.
-    pub fn finish_entry(&mut self, proven_end: EntryNumber, records: &[BatchRecord]) {
-        self.summaries.retain(|summary| summary.number >= proven_end);
+    pub fn record_built_entry(&mut self, number: EntryNumber, records: &[BatchRecord]) {
         let last_sequences =
             BTreeMap::from_iter(records.iter().map(|record| (record.volume, record.last_sequence)));
-        self.summaries.push_back(EntrySummary { number: self.stored_end, last_sequences });
+        self.unstored_summaries.push_back(EntrySummary { number, last_sequences });
+    }
+
+    /// Returns the entries that only `acknowledged_end` proves. Without their summaries, the loss of one
+    /// would affect all volumes of the log.
+    pub fn list_unstored_summaries(
+        &self,
+        acknowledged_end: Option<EntryNumber>,
+    ) -> Vec<EntrySummary> {
+        let summaries = self.unstored_summaries.iter();
+        summaries.take_while(|summary| Some(summary.number) < acknowledged_end).cloned().collect()
+    }
+
+    /// Records that the oldest entry in flight is stored. `proven_end` is its `stored_end`.
+    pub fn finish_entry(&mut self, proven_end: EntryNumber) {
+        self.summaries.retain(|summary| summary.number >= proven_end);
+        self.summaries.extend(self.unstored_summaries.pop_front());
         self.stored_end = self.stored_end.add_entries(1);
     }
 
-    pub fn list_summaries(&self) -> Vec<EntrySummary> {
-        self.summaries.clone().into()
+    /// Returns the `summaries` of a log state with `acknowledged_end`.
+    pub fn list_summaries(&self, acknowledged_end: Option<EntryNumber>) -> Vec<EntrySummary> {
+        self.summaries
+            .iter()
+            .cloned()
+            .chain(self.list_unstored_summaries(acknowledged_end))
+            .collect()
     }
 
     /// Returns the highest `stored_end` of a stored entry.

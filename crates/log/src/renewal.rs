@@ -101,6 +101,7 @@ async fn send_renewals(
 pub(crate) fn create_next_state(log: &Log, current: &LogState) -> Option<LogState> {
     // Read before the sources, each of which accounts for an entry before that entry is stored.
     let stored_end = log.get_stored_end();
+    let acknowledged_end = log.find_acknowledged_end(stored_end);
     let sources = log.list_sources()?;
     let mut retained_entries = BTreeSet::new();
     let first_needed_entries =
@@ -112,8 +113,8 @@ pub(crate) fn create_next_state(log: &Log, current: &LogState) -> Option<LogStat
         trimmed_ranges: current.trimmed_ranges.clone(),
         retained_entries: retained_entries.into_iter().collect(),
         stored_end,
-        acknowledged_end: log.find_acknowledged_end(stored_end),
-        summaries: log.recent_entries.lock().list_summaries(),
+        acknowledged_end,
+        summaries: log.recent_entries.lock().list_summaries(acknowledged_end),
         volumes: sources.iter().map(|&(volume, _)| volume).collect(),
         replication: current.replication.clone(),
         replica_set_copy: current.replica_set_copy.clone(),

@@ -211,11 +211,14 @@ impl<Q: EntryQueue> Writer<'_, Q> {
         }
         self.queue.mark_records_encoded(end);
         let has_index = number.0.is_multiple_of(log.config.index_interval);
-        let (stored_end, summaries) = log.recent_entries.lock().start_entry();
+        let (stored_end, mut summaries) = log.recent_entries.lock().start_entry();
+        let acknowledged_end = log.find_acknowledged_end(stored_end);
+        summaries.extend(log.recent_entries.lock().list_unstored_summaries(acknowledged_end));
+        log.recent_entries.lock().record_built_entry(number, &records);
         let metadata = EntryMetadata {
             stored_end,
             summaries,
-            acknowledged_end: log.find_acknowledged_end(stored_end),
+            acknowledged_end,
             batches: records,
             index: if has_index { std::mem::take(&mut self.unindexed) } else { Vec::new() },
         };
@@ -225,7 +228,7 @@ impl<Q: EntryQueue> Writer<'_, Q> {
 
     fn complete_entry(&mut self, entry: Entry) {
         let Entry { number, bytes, stored_end, batches, records, end } = entry;
-        self.log.recent_entries.lock().finish_entry(stored_end, &records);
+        self.log.recent_entries.lock().finish_entry(stored_end);
         let size_bytes = bytes.len() as u64;
         self.sink.accept_entry(self.log.get_id(), number, bytes);
         self.log.mark_entry_stored(number, end, size_bytes);

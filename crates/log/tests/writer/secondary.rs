@@ -6,7 +6,7 @@ use std::time::Duration;
 use snapdisk_emulator::{DelayRange, FaultConfig};
 use snapdisk_format::envelope::Record;
 use snapdisk_format::log::{LogPhase, LogState, SEAL_LENGTH};
-use snapdisk_format::{EntryNumber, Feature, keys};
+use snapdisk_format::{EntryNumber, Feature, VolumeId, WriteSequence, keys};
 use snapdisk_log::recovery::{ClosedLog, read_closed_log};
 use snapdisk_log::takeover::{
     close_log, collect_secondary_entries, read_log_state, revoke_log, start_sealing,
@@ -106,6 +106,12 @@ fn check_acknowledged_records(records: &ClosedLog, source: &Source) {
     assert_eq!(Vec::from_iter(sequences), Vec::from_iter(1..=source.get_sequences().0));
 }
 
+/// The damage must be reported, and must not affect a volume without writes.
+fn check_limited_damage(records: &ClosedLog) {
+    assert!(records.get_damage_error().is_some());
+    assert!(records.has_last_batch(VolumeId(2), EPOCH, WriteSequence(0)));
+}
+
 fn list_entry_keys(fixture: &Fixture, number: EntryNumber) -> Vec<String> {
     let is_selected = |key: &String| keys::parse_secondary_key(key).unwrap().1 == number;
     list_repeated_keys(fixture).into_iter().filter(is_selected).collect()
@@ -133,6 +139,23 @@ fn stall_of_the_primary_shard_delays_a_commit_by_one_repetition() {
         assert!(later_latency < LATENCY + CONFIG.entry_interval, "{later_latency:?}");
         fixture.runtime.sleep(STALL * 2).await;
         assert_eq!(source.get_sequences().1, source.get_submitted_sequence());
+    });
+}
+
+#[test]
+fn repeated_entry_is_acknowledged_only_after_all_earlier_entries() {
+    run_sharded_test(async |fixture| {
+        let source = stall_primary_briefly(&fixture).await;
+        let (number, sequences) = (fixture.log.get_stored_end(), source.get_sequences());
+        for (index, key_substring) in
+            [(PRIMARY, "/entries/".to_owned()), (SECONDARY, format!("/{:016x}", number.0))]
+        {
+            let outage = FaultConfig { key_substring, ..create_outage() };
+            fixture.shards[index].faults.set_config(outage);
+        }
+        commit_batches(&fixture, &source, 2).await;
+        assert_eq!(list_entry_keys(&fixture, number.add_entries(1)).len(), 2);
+        assert_eq!(source.get_sequences(), sequences);
     });
 }
 
@@ -237,7 +260,7 @@ fn loss_of_both_secondary_objects_is_reported_if_a_later_entry_exists() {
         fixture.store.delete(&list_entry_keys(&fixture, number.add_entries(3))).await.unwrap();
         let state = close_log_early(&fixture).await;
         let records = read_records(&fixture, &state).await;
-        assert!(records.get_damage_error().is_some());
+        check_limited_damage(&records);
         let last_batch = records.iterate_batches(source.volume, EPOCH).last().unwrap();
         assert_eq!(last_batch.last_sequence.0, source.get_sequences().0);
     });
@@ -252,7 +275,7 @@ fn loss_of_both_secondary_objects_is_reported_after_a_renewal() {
         fixture.runtime.sleep(CONFIG.lease_duration).await;
         fixture.store.delete(&list_entry_keys(&fixture, number.add_entries(4))).await.unwrap();
         let state = close_log_early(&fixture).await;
-        assert!(read_records(&fixture, &state).await.get_damage_error().is_some());
+        check_limited_damage(&read_records(&fixture, &state).await);
     });
 }
 
