@@ -23,7 +23,7 @@ pub(super) struct CommitTimes {
     /// How long the previous batch waited for its entry.
     queue_duration: Duration,
     acknowledged_at: Instant,
-    /// The end and the enqueue time of small batches that are not acknowledged, oldest first.
+    /// The end and the enqueue time of small batches whose wait has not ended, oldest first.
     measured_batches: VecDeque<(WriteSequence, Instant)>,
 }
 
@@ -51,13 +51,16 @@ impl CommitTimes {
         }
     }
 
+    pub fn record_acknowledgement(&mut self, now: Instant) {
+        self.acknowledged_at = now;
+    }
+
     /// Returns the waits of the measured batches up to `end`.
-    pub fn record_acknowledgement(
+    pub fn take_waits(
         &mut self,
         now: Instant,
         end: WriteSequence,
     ) -> impl Iterator<Item = Duration> {
-        self.acknowledged_at = now;
         let count = self.measured_batches.partition_point(|&(sequence, _)| sequence <= end);
         self.measured_batches.drain(..count).map(move |(_, enqueued_at)| now - enqueued_at)
     }

@@ -22,6 +22,15 @@ use crate::context::Context;
 /// The blocks that a bulk upload compresses before it lets other tasks run.
 const BLOCKS_PER_YIELD: usize = 64;
 
+impl Shared {
+    fn record_commit_waits(&self, end: WritePosition) {
+        let Context { runtime, counters, .. } = &*self.context;
+        for wait in self.commit_times.lock().take_waits(runtime.now(), end.sequence) {
+            counters.commit_waits.record_wait(self.class, wait);
+        }
+    }
+}
+
 impl RecordSource for Shared {
     fn take_batches(&self, number: EntryNumber) -> Vec<LogBatch> {
         let taken_at = self.context.runtime.now();
@@ -38,14 +47,16 @@ impl RecordSource for Shared {
     }
 
     fn mark_acknowledged(&self, end: WritePosition) {
-        let Context { runtime, counters, .. } = &*self.context;
-        for wait in self.commit_times.lock().record_acknowledgement(runtime.now(), end.sequence) {
-            counters.commit_waits.record_wait(self.class, wait);
+        self.commit_times.lock().record_acknowledgement(self.context.runtime.now());
+        // A secondary shard hides a slow one at twice the PUTs, so `store` volumes must still leave it.
+        if self.class == Durability::Replicated {
+            self.record_commit_waits(end);
         }
         self.state.update(|state| state.advance_durable(end));
     }
 
     fn mark_stored(&self, end: WritePosition) {
+        self.record_commit_waits(end);
         self.state.update(|state| state.advance_stored(end));
     }
 
