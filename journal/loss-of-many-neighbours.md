@@ -47,3 +47,25 @@ A test checks its limits in order, so each message hides a second failure. The l
 | Store outage of 30 s | 35; 1 | 31.7 | **33.2**, with a p99 of 1 ms |
 
 The two hidden failures were not diagnosed.
+
+## One reader for each log
+
+**This change is not in the product.** Commit `b4a64671` has it. No simulator seed has run with it, and no test has run with the correction of the wrong guess below.
+
+A trace of every store request in `busy_volumes_recover_from_the_loss_of_neighbours` showed why smaller reads had not helped: the shards were saturated by the number of requests, and most were not for
+entries. Each of a gateway's concurrent searches read the manifest and its version record again once the log had closed.
+
+In that commit, one successor reads the log, and sends each other one the records of its volume. A search whose owner was silent reuses the manifest that it has. The two were measured only together, in one seed:
+
+| From 1.5 to 2.75 s after the loss | Before | After |
+|---|---|---|
+| GETs of entries, including those of warm-ups | 4,250 | 2,541 |
+| GETs of manifests and version records | 8,099 | 5,274 |
+| Slowest store request, ms | 1,454 | 196 |
+| Longest commit of the whole event, ms | 3,955 | 2,824 |
+
+**Wrong guess.** At first, a plain connection's search reused its manifest too. If another server had the volume by then, this one read the log and lost a CAS, so a failover took 200 ms longer.
+
+**Cost.** A reader that hangs delays its log's takeover by 750 ms.
+
+The test then met its limit of 3 s, with a margin of under 0.2 s. The tests of 150 servers were not run with it.
