@@ -571,7 +571,9 @@ impl Store {
         let mut backoff = Backoff::new(INITIAL_BACKOFF, MAX_THROTTLED_BACKOFF);
         let (mut first_sent_at, mut first_rejected_at, mut has_warned) = (None, None, false);
         let (mut failing_since, mut permit, mut needs_breaker) = (None, None, false);
-        let mut tracker = shard.failing_uploads.track_request(class, request.operation, key);
+        let is_segment_upload = class == RequestClass::SegmentWrite;
+        let mut tracker =
+            shard.failing_uploads.track_request(is_segment_upload, request.operation, key);
         loop {
             let timeout = base_timeout * 2_u32.pow((retry_count / 2).min(3));
             // Queueing must not count towards the timeout: under overload, every request would be

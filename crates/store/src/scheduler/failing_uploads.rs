@@ -12,7 +12,6 @@ use snapdisk_runtime::Instant;
 use tokio::sync::OwnedMutexGuard;
 
 use crate::Operation;
-use crate::request_class::RequestClass;
 use crate::shard_map::get_partition;
 
 /// A volume is isolated once the shard serves a PUT this long after the volume's uploads began to fail.
@@ -52,11 +51,11 @@ pub(crate) struct UploadTracker<'a> {
 impl FailingUploads {
     pub fn track_request<'a>(
         &'a self,
-        class: RequestClass,
+        is_segment_upload: bool,
         operation: Operation,
         key: &'a str,
     ) -> UploadTracker<'a> {
-        let partition = (class == RequestClass::SegmentWrite).then(|| get_partition(key)).flatten();
+        let partition = is_segment_upload.then(|| get_partition(key)).flatten();
         UploadTracker { uploads: self, partition, operation, turn_lock: None }
     }
 }
