@@ -4,3 +4,7 @@
 
 On 150 shared machines, most of the `replicated` p99 was [outside the servers](where-the-time-goes.md). How much of a commit's tail would any program have on such machines,
 and how is the rest divided between the client's machine, the gateway, moves and peers? One machine cannot answer that, since its noise is injected. 18 servers are the smallest fleet that probably has a slow machine.
+
+## Second question
+
+Do the changes that one machine suggests, for `replicated` commits and for late entries, shorten the tail on those machines? The noise changes within minutes, so the builds alternate, each beside the empty protocol.
