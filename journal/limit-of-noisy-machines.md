@@ -8,3 +8,7 @@ and how is the rest divided between the client's machine, the gateway, moves and
 ## Second question
 
 Do the changes that one machine suggests, for `replicated` commits and for late entries, shorten the tail on those machines? The noise changes within minutes, so the builds alternate, each beside the empty protocol.
+
+## Third question
+
+Do 150 servers keep up with those changes and with the new rule for slow servers, also through the kill of a server? Their slowest shards, servers and clients do not exist among 18.
