@@ -23,7 +23,6 @@ use crate::commit_waits::CommitWaits;
 use crate::config::{ConfirmationMode, EngineConfig};
 use crate::dirty_blocks::DirtyBlockTotal;
 use crate::large_commit_budget::LargeCommitBudget;
-use crate::log_cache::compute_backlog_limit;
 use crate::stream_window::StreamWindow;
 
 const ENCODER_SLOT_COUNT: usize = 6;
@@ -89,11 +88,12 @@ impl Context {
         store: Store,
         object_cache: ObjectCache,
         config: EngineConfig,
+        backlog_limit_bytes: u64,
     ) -> Self {
         let checkpoint_scheduler = Arc::new(CheckpointScheduler::new(
             runtime.clone(),
             store.get_shard_count(),
-            compute_backlog_limit(&object_cache, &config),
+            backlog_limit_bytes,
         ));
         Self {
             runtime,

@@ -6,8 +6,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use snapdisk_runtime::Watch;
 
-use crate::volume::VolumeRegistry;
-
 /// How the total affects each volume with more than an equal share of the budget.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum DirtyLevel {
@@ -43,16 +41,13 @@ impl DirtyBlockTotal {
         self.compute_level(self.block_count.load(Ordering::Relaxed))
     }
 
-    /// Passes each new level to `volumes`.
-    pub async fn publish_levels(&self, volumes: &VolumeRegistry) {
+    /// Calls `notify` after each change of the level.
+    pub async fn publish_levels(&self, notify: impl Fn()) {
         let mut known_count = 0;
         loop {
             let find_change = |count: &mut u64| Some(*count).filter(|&it| it != known_count);
             known_count = self.level_change_count.wait_for(find_change).await;
-            let volumes = volumes.list_volumes();
-            for volume in &volumes {
-                volume.refresh_dirty_level(volumes.len() as u64);
-            }
+            notify();
         }
     }
 

@@ -20,7 +20,7 @@ use snapdisk_store::Store;
 use crate::acquisition::{AcquireError, Acquirer, KnownManifest};
 use crate::config::EngineConfig;
 use crate::context::Context;
-use crate::log_cache::LogCache;
+use crate::log_cache::{LogCache, compute_backlog_limit};
 use crate::logs::Logs;
 use crate::volume::{Volume, VolumeRegistry};
 
@@ -64,7 +64,10 @@ impl Engine {
     ) -> Result<Self, ObjectError> {
         let volumes = Arc::new(VolumeRegistry::default());
         let log_config = config.create_log_config(object_cache.get_config().is_compression_enabled);
-        let context = Arc::new(Context::new(runtime.clone(), store.clone(), object_cache, config));
+        let backlog_limit = compute_backlog_limit(&object_cache, &config);
+        let context =
+            Context::new(runtime.clone(), store.clone(), object_cache, config, backlog_limit);
+        let context = Arc::new(context);
         let sink = Box::new(LogCache::new(&context, volumes.clone()));
         let log = start_log(runtime.clone(), store, log_config, log_shard_index, sink).await?;
         let guard = VolumeGuard { log: log.clone(), volumes: volumes.clone() };
@@ -73,7 +76,7 @@ impl Engine {
             tokio::select! {
                 biased;
                 () = guard.log.get_lease().wait_until_fenced() => {}
-                () = dirty_block_total.publish_levels(&guard.volumes) => {}
+                () = dirty_block_total.publish_levels(|| guard.volumes.refresh_dirty_levels()) => {}
             }
             drop(guard);
         });

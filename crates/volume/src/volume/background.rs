@@ -13,8 +13,7 @@ use snapdisk_runtime::Instant;
 
 use super::checkpoint::keep_manifest;
 use super::checkpoint_upload::CheckpointPlan;
-use super::pause::MAX_PAUSED_BLOCK_COUNT;
-use super::state::{CheckpointStatus, State};
+use super::state::{CheckpointStatus, MAX_PAUSED_BLOCK_COUNT, State};
 use super::{DetachKind, Volume, VolumeError};
 use crate::checkpoint_scheduler::CheckpointClass;
 use crate::config::CommitMode;

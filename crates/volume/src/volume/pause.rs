@@ -13,12 +13,10 @@ use snapdisk_format::BlockIndex;
 use snapdisk_format::manifest::Manifest;
 
 use super::checkpoint::keep_manifest;
-use super::state::State;
+use super::state::{MAX_PAUSED_BLOCK_COUNT, State};
 use super::{Volume, VolumeError};
 
-/// An exclusive checkpoint pauses the volume once at most this many blocks remain to be written.
-pub(super) const MAX_PAUSED_BLOCK_COUNT: u64 = 256;
-/// The same with each block of a TRIM counted, since a checkpoint reads the map pages of its range.
+/// The same as [`MAX_PAUSED_BLOCK_COUNT`] with each block of a TRIM counted, since a checkpoint reads the map pages of its range.
 const MAX_PAUSED_RANGE_BLOCK_COUNT: u64 = 64 << 10;
 const MAX_PREPARATORY_CHECKPOINTS: usize = 2;
 /// The time from the start of a pause to its CAS. It doubles with each attempt, so that the change also

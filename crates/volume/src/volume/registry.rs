@@ -25,6 +25,13 @@ impl VolumeRegistry {
         self.0.lock().len() as u64
     }
 
+    pub fn refresh_dirty_levels(&self) {
+        let volumes = self.list_volumes();
+        for volume in &volumes {
+            volume.refresh_dirty_level(volumes.len() as u64);
+        }
+    }
+
     /// Removes and ends the volumes of `log`, which must be fenced.
     pub fn end_fenced_volumes(&self, log: LogId) {
         let is_fenced = |_: &VolumeId, volume: &mut Volume| volume.0.log.get_id() == log;

@@ -233,7 +233,6 @@ fn unreachable_old_server_delays_the_activation_only_until_a_timeout() {
     });
 }
 
-/// A known issue: the timeout counts from the start of the current lease.
 #[test]
 fn short_store_outage_does_not_restart_the_wait_for_an_unreachable_old_server() {
     run_configured_cluster(0, configure_server, async |cluster| {

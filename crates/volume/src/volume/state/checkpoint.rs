@@ -16,8 +16,9 @@ use crate::config::CommitMode;
 use crate::dirty_blocks::DirtyLevel;
 use crate::volume::error::VolumeError;
 use crate::volume::overlay::Layer;
-use crate::volume::pause::MAX_PAUSED_BLOCK_COUNT;
 
+/// An exclusive checkpoint pauses the volume once at most this many blocks remain to be written.
+pub(crate) const MAX_PAUSED_BLOCK_COUNT: u64 = 256;
 /// A volume checkpoints once it needs a log entry from this many generations ago, which leaves it a
 /// third of the log cache's retention time before that entry's eviction.
 pub(crate) const MAX_GENERATION_AGE: usize = 32;
