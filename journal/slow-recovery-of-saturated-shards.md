@@ -35,3 +35,35 @@ A slow server also kept its volumes, until [rebalancing measured lateness](place
 `no_commit_starves_on_shards_that_an_outage_has_saturated` was an expected failure, since a quarter of the seeds had a commit of over 40 s. After the fixes of
 [paused moves](pauses-in-an-outage.md) and the others of format version 5, none of the seeds 0 to 63 has one: the longest commits took 31.9 to 38.9 s. Which change did that was not isolated.
 The test now requires that limit, with the same 16 seeds.
+
+## Half of the servers never yielded
+
+**Cause,** by reading. A recovery began, and a delay was measured, only with a server's own writes of its log. With two shards, each server has no log on one of them,
+and sent at least 24 reads at once to it, whatever the others' commits waited. On its log's shard, a backlog of reads was always overdue, and so stopped yielding. And the reference was the mean
+before the outage, which already included the queue. In `backlog_of_other_servers_reads_yields_to_commits_after_an_outage`, such readers delayed a commit by 7.7 s.
+
+**Fix.** Any open circuit breaker starts a recovery. Reads, log entries and renewals each detect a standing queue: six consecutive small requests exceed the lowest upper quartile of any 16.
+A delay that outlasts 24 times its own length becomes the new reference, which replaces the rule for overdue reads. Only renewals are hedged beside such a queue.
+That commit now takes 0.22 s, and the reads get 78% of their former throughput.
+
+| Version, in virtual time | Shards of 1.6 MB/s: median commit; longest, s | Shards of 0.93 MB/s: seeds without a commit of over 1 s after 45 s | Longest read on a store that becomes slower |
+|---|---|---|---|
+| Before | 6.7 to 10.4; 35.4 (14 seeds) | 0 of 1; until 65 s | 4.1 s, as recorded earlier |
+| Four consecutive requests above the lowest latency; a new reference after 2 s | 4.9 to 9.0; 35.5 (12) | 2 of 8 | 8.4 s: the renewals still reported a queue |
+| The same, and never a new reference | 4.8 to 9.0; 35.5 (8) | 2 of 8 | |
+| Quartiles; a new reference for all kinds after 12 round trips, and then fast growth | 4.4 to 8.2; 32.8 (8) | 0 of 8; until 62 to 64 s | 3.4 s |
+| The same, with hedges | | 0 of 8; medians of 8.9 to 11.1 s instead of 8.3 to 11.6 | |
+| After 21 round trips | | 3 of 6 | |
+| **After 24 times the delay** | 4.6 to 9.3; 34.4, and **41.1 in seed 20** (64) | 0 of 1; until 55 s | 3.5 s; the median fell from 0.8 to 0.12 s |
+
+The lowest latency as the reference was dropped by reasoning: on a store whose ordinary latency varies fivefold, most requests exceed it. The gain of the suppressed hedges is within the noise of the medians.
+
+**What stands in the way.** A trace of one seed on the slower shards shows that the commits alone fill them for 11 s after the outage, with 1.2 to 1.6 MB/s of log entries, while the reads are at their lowest limit.
+So the median cannot fall much further. Later, commits still took over a second in episodes in which the reads were at that limit too. Their cause was not isolated; that load has commits of 2.8 s
+even before the outage. `commits_end_soon_after_an_outage_of_slow_shards` remains an expected failure.
+
+**A commit can still starve.** In seed 20, the longest commit took 41.1 s, which exceeds the limit of `no_commit_starves_on_shards_that_an_outage_has_saturated`. That test has seeds 0 to 15. The cause was not traced.
+
+**Tests.** `commits_and_leases_recover_on_shards_that_an_outage_has_saturated` again limits the median in each seed. The ignored expected failure for that median is deleted: none of 64 seeds shows it, though its 256 were not run.
+
+**Cost.** After an outage, reads on a shard that has become slower for another reason run one at a time for up to 24 times that additional delay.

@@ -498,19 +498,16 @@ fn create_saturated_fleet() -> Fleet {
 }
 
 /// Half of the commits that complete in the outage's window were scheduled during the outage. So the
-/// median is small only if the commits catch up soon. About one seed in 60 exceeds the limit, which is
-/// in [`known_issues`], so the limit applies to two seeds of three.
+/// median is small only if the commits catch up soon.
 #[test]
 fn commits_and_leases_recover_on_shards_that_an_outage_has_saturated() {
-    let medians_ms = Mutex::new(Vec::new());
     for seed in SEED..SEED + 3 {
         create_saturated_fleet().run_seeded_events(seed, &SATURATION_EVENTS, |outcomes| {
             assert!(outcomes.iter().all(|outcome| outcome.fenced_count == 0));
-            medians_ms.lock().push(outcomes[2].latencies.get_percentile_ms(50.0));
+            let median_ms = outcomes[2].latencies.get_percentile_ms(50.0);
+            assert!(median_ms < 10_000.0, "the median commit took {median_ms} ms in seed {seed}");
         });
     }
-    let medians_ms = medians_ms.into_inner();
-    assert!(medians_ms.iter().filter(|&&median| median < 10_000.0).count() >= 2, "{medians_ms:?}");
 }
 
 /// The first limit gives each server the share that 150 servers have of S3's 3,500 writes a second,

@@ -4,49 +4,37 @@ use std::time::Duration;
 
 use snapdisk_runtime::Instant;
 
+use super::queueing::{Delay, QueueingDetector};
 use super::{Attempt, Priority};
-use crate::RequestError;
+use crate::{Operation, RequestError};
 
-/// The weight of each attempt in the moving averages of failures and delays.
+/// The weight of each attempt in the moving averages of failures.
 const SAMPLE_WEIGHT: f64 = 1.0 / 16.0;
 /// How long the backlog of an outage may take to clear.
 const RECOVERY_DURATION: Duration = Duration::from_secs(60);
-/// The latency of a larger write of a log depends mostly on its own size.
+/// A recovery counts as saturated for this long after a request has passed a queue.
+const SATURATION_DURATION: Duration = Duration::from_secs(5);
+/// The latency of a larger request depends mostly on its own size.
 const MAX_SAMPLE_BYTES: u64 = 64 << 10;
-/// The usual latency is the mean of about this many writes.
-const USUAL_SAMPLE_COUNT: u32 = 256;
-/// A write counts as delayed at this multiple of the usual latency, and at least this much above it.
-const DELAY_FACTOR: u32 = 2;
-const MIN_DELAY: Duration = Duration::from_millis(50);
-/// A long tail stays below this share of delayed writes.
-const MAX_DELAYED_SHARE: f64 = 0.15;
-/// In a recovery, clients' reads yield to commits until they wait this many times as long as a write
-/// of a log takes. The delay of the commits may have another cause, such as a slow machine.
-const MAX_READ_WAIT_FACTOR: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct CongestionMonitor {
     /// Also counts slow attempts.
     pub failure_share: f64,
     throttled_share: f64,
-    /// Of the small writes of logs in a recovery.
-    delayed_share: f64,
-    /// Of the small writes of logs outside a recovery.
-    usual_latency: Duration,
-    usual_sample_count: u32,
-    /// Of the small writes of logs in a recovery.
-    recovery_latency: Duration,
-    recovery_start: Instant,
+    /// A server has no log on most shards, so only its reads show their queues.
+    reads: QueueingDetector,
+    commits: QueueingDetector,
+    renewals: QueueingDetector,
     recovery_end: Instant,
-    has_recovery_delayed_commits: bool,
+    saturation_end: Instant,
 }
 
 impl CongestionMonitor {
-    /// Follows each write of a log that meets an open circuit breaker.
+    /// Follows each attempt that meets an open circuit breaker.
     pub fn start_recovery(&mut self, now: Instant) {
-        (self.recovery_start, self.recovery_end) = (now, now + RECOVERY_DURATION);
-        self.recovery_latency = self.usual_latency;
-        (self.delayed_share, self.has_recovery_delayed_commits) = (0.0, false);
+        self.recovery_end = now + RECOVERY_DURATION;
+        self.list_detectors().into_iter().for_each(QueueingDetector::reset_base_latency);
     }
 
     /// Returns whether the shard throttles so many requests that `priority` must yield.
@@ -60,37 +48,39 @@ impl CongestionMonitor {
 
     /// Returns whether the backlog of a recent outage has exceeded the shard's capacity.
     pub fn is_recovery_saturated(&self, now: Instant) -> bool {
-        self.has_recovery_delayed_commits && now < self.recovery_end
+        now < self.saturation_end
     }
 
-    /// Returns whether a client's read that has waited since `arrival` must no longer yield to commits.
-    pub fn is_read_overdue(&self, now: Instant, arrival: Instant) -> bool {
-        now - arrival.max(self.recovery_start) > self.recovery_latency * MAX_READ_WAIT_FACTOR
-    }
-
-    /// Returns whether `attempt` shows that the backlog of an outage delays the commits.
+    /// Returns whether `attempt` has waited behind the backlog of an outage.
     pub fn record_attempt(&mut self, now: Instant, attempt: &Attempt<'_>) -> bool {
         add_sample(&mut self.failure_share, attempt.is_failed_or_slow());
         add_sample(&mut self.throttled_share, attempt.failure == Some(&RequestError::Throttled));
-        let &Attempt { priority, failure, size_bytes, duration, .. } = attempt;
-        if priority > Priority::Commit || failure.is_some() || size_bytes > MAX_SAMPLE_BYTES {
-            return false;
+        let detector = match (attempt.operation, attempt.priority) {
+            _ if attempt.failure.is_some() || attempt.size_bytes > MAX_SAMPLE_BYTES => {
+                return false;
+            }
+            (Operation::Get, _) => &mut self.reads,
+            (Operation::Put, Priority::Commit) => &mut self.commits,
+            (Operation::Put, Priority::Lease) => &mut self.renewals,
+            _ => return false,
+        };
+        let delay = detector.record_latency(now, attempt.duration);
+        match delay {
+            Delay::Queue if now < self.recovery_end => {
+                self.saturation_end = now + SATURATION_DURATION;
+                return true;
+            }
+            Delay::Lasting => {
+                self.list_detectors().into_iter().for_each(QueueingDetector::accept_delay);
+                self.saturation_end = now;
+            }
+            _ => {}
         }
-        let usual_latency = self.usual_latency;
-        let max_latency = (usual_latency * DELAY_FACTOR).max(usual_latency + MIN_DELAY);
-        if now >= self.recovery_end || self.usual_sample_count == 0 {
-            let count = USUAL_SAMPLE_COUNT.min(self.usual_sample_count + 1);
-            let sample = if count == 1 { duration } else { duration.min(max_latency) };
-            self.usual_latency = (usual_latency * (count - 1) + sample) / count;
-            self.usual_sample_count = count;
-            return false;
-        }
-        self.recovery_latency =
-            self.recovery_latency.mul_f64(1.0 - SAMPLE_WEIGHT) + duration.mul_f64(SAMPLE_WEIGHT);
-        add_sample(&mut self.delayed_share, duration > max_latency);
-        let is_delayed = duration > max_latency && self.delayed_share > MAX_DELAYED_SHARE;
-        self.has_recovery_delayed_commits |= is_delayed;
-        is_delayed
+        false
+    }
+
+    fn list_detectors(&mut self) -> [&mut QueueingDetector; 3] {
+        [&mut self.reads, &mut self.commits, &mut self.renewals]
     }
 }
 

@@ -7,14 +7,14 @@
 //!   and of its large PUTs, by their throughput.
 //! - **Circuit breakers.** While the shard serves no read, or no write, only a few probes are retried.
 //! - **Slow start.** An open breaker lowers the limits, which then grow by half with each round trip.
-//!   Once the backlog delays commits, they fall again, and grow ten times more slowly. That of
-//!   clients' reads does so only while those wait for at most a few times as long as the commits.
+//!   Once the backlog forms a queue at the shard, they fall again, and grow ten times more slowly.
 
 mod circuit_breaker;
 mod congestion;
 mod failing_uploads;
 mod priority;
 mod queue;
+mod queueing;
 mod transfer_window;
 mod write_backoff;
 
@@ -39,7 +39,7 @@ use crate::{Operation, RequestError};
 const LIMIT_STEP: f64 = 0.5;
 /// The limit of commits is stable when a third of their attempts are throttled.
 const THROTTLED_COMMIT_STEP: f64 = 2.0 * LIMIT_STEP;
-/// Replaces `LIMIT_STEP` for increases after a backlog has delayed commits.
+/// Replaces `LIMIT_STEP` for increases after a backlog has formed a queue.
 const SATURATED_GROWTH_STEP: f64 = 0.05;
 /// The limit of clients' reads, and of each lower priority, after an outage of a log's shard.
 const SLOW_START_LIMIT: f64 = 2.0;
@@ -135,7 +135,7 @@ impl ShardScheduler {
                 priority,
                 ticket: queue.create_ticket(),
             });
-            let admission = queue.insert(permit.ticket, self.runtime.now());
+            let admission = queue.insert(permit.ticket);
             queue.admit_waiters();
             (permit, admission)
         };
@@ -186,7 +186,9 @@ impl ShardScheduler {
 
     /// Returns whether requests with `priority` must not add load, as their hedges would.
     pub(crate) fn is_congested_for(&self, priority: Priority) -> bool {
-        self.state.lock().monitor.is_congested_for(priority)
+        let monitor = &self.state.lock().monitor;
+        monitor.is_congested_for(priority)
+            || (priority != Priority::Lease && monitor.is_recovery_saturated(self.runtime.now()))
     }
 
     pub(crate) fn record_attempt(&self, attempt: Attempt<'_>) {
@@ -200,10 +202,10 @@ impl ShardScheduler {
         let (is_breaker_open, is_log_write) = (breaker.is_open(), priority <= Priority::Commit);
         let is_throttled = failure == Some(&RequestError::Throttled);
         let State { queues, monitor, write_backoff } = &mut *self.state.lock();
-        if is_breaker_open && is_log_write {
+        if is_breaker_open {
             monitor.start_recovery(now);
         }
-        let is_commit_delayed = monitor.record_attempt(now, &attempt);
+        let is_queued = monitor.record_attempt(now, &attempt);
         // Other writes go to other prefixes, whose limits may be separate.
         if is_throttled && (is_log_write || priority == Priority::Backlog) {
             write_backoff.record_throttled_write(now);
@@ -214,8 +216,6 @@ impl ShardScheduler {
             let is_overloaded = monitor.is_overloaded_for(queue_priority);
             let is_own_success = queue_priority == priority && failure.is_none();
             let yields_to_commits = queue_priority >= Priority::ClientRead;
-            let is_overdue = queue_priority == Priority::ClientRead
-                && queue.get_first_arrival().is_some_and(|it| monitor.is_read_overdue(now, it));
             if queue_priority <= Priority::Commit {
                 // The log's pacing bounds these, so on a slow store a limit would only add queueing.
                 if is_own_success {
@@ -228,14 +228,13 @@ impl ShardScheduler {
                 let max_limit =
                     if is_log_write && yields_to_commits { SLOW_START_LIMIT } else { range.min };
                 queue.cap_limit(range.min.min(max_limit));
-            } else if yields_to_commits && is_commit_delayed && !is_overdue {
+            } else if yields_to_commits && is_queued {
                 queue.lower_limit(LIMIT_STEP, range.overload_min);
             } else if is_congested && attempt.is_failed_or_slow() && queue_priority >= priority {
                 let min_limit = if is_overloaded { range.overload_min } else { range.min };
                 queue.lower_limit(LIMIT_STEP, min_limit);
             } else if is_own_success && !is_congested {
-                let is_saturated =
-                    yields_to_commits && !is_overdue && monitor.is_recovery_saturated(now);
+                let is_saturated = yields_to_commits && monitor.is_recovery_saturated(now);
                 queue.raise_limit(if is_saturated { SATURATED_GROWTH_STEP } else { LIMIT_STEP });
             }
             // On a store that stays slow, no increase would restore the usual minimum.

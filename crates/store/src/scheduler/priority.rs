@@ -30,7 +30,7 @@ pub(super) struct LimitRange {
     pub max: f64,
     /// Applies on a shard that is slow or unreliable, where a lower limit might not help.
     pub min: f64,
-    /// Applies while the shard throttles requests, or a backlog delays commits.
+    /// Applies while the shard throttles requests, or a backlog forms a queue.
     pub overload_min: f64,
 }
 

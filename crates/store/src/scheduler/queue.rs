@@ -18,8 +18,8 @@ pub(super) struct RequestQueue {
     next_send_time: Instant,
     max_limit: f64,
     admitted_count: usize,
-    /// With their arrival times. Bounded by the callers, each of which has one entry.
-    waiters: BTreeMap<Ticket, (oneshot::Sender<()>, Instant)>,
+    /// Bounded by the callers, each of which has one entry.
+    waiters: BTreeMap<Ticket, oneshot::Sender<()>>,
     next_ticket: Ticket,
 }
 
@@ -43,11 +43,6 @@ impl RequestQueue {
         !self.waiters.is_empty()
     }
 
-    /// Returns when the request that will be admitted next began to wait.
-    pub fn get_first_arrival(&self) -> Option<Instant> {
-        self.waiters.first_key_value().map(|(_, &(_, arrival))| arrival)
-    }
-
     /// Returns the time before which an admitted request must not be sent.
     pub fn get_next_send_time(&self) -> Instant {
         self.next_send_time
@@ -65,9 +60,9 @@ impl RequestQueue {
     }
 
     /// Returns a receiver that completes at the admission. The caller must end with [`Self::remove`].
-    pub fn insert(&mut self, ticket: Ticket, now: Instant) -> oneshot::Receiver<()> {
+    pub fn insert(&mut self, ticket: Ticket) -> oneshot::Receiver<()> {
         let (sender, receiver) = oneshot::channel();
-        self.waiters.insert(ticket, (sender, now));
+        self.waiters.insert(ticket, sender);
         receiver
     }
 
@@ -80,7 +75,7 @@ impl RequestQueue {
 
     pub fn admit_waiters(&mut self) {
         while self.admitted_count < (self.limit as usize).max(1)
-            && let Some((_, (sender, _))) = self.waiters.pop_first()
+            && let Some((_, sender)) = self.waiters.pop_first()
         {
             self.admitted_count += 1;
             // A cancelled request still calls `remove`.

@@ -7,7 +7,7 @@ use futures::future::{join, join_all};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_format::keys::get_log_entry_key;
 use snapdisk_format::{EntryNumber, LogId};
-use snapdisk_store::{Operation, Priority};
+use snapdisk_store::{Operation, Priority, Store, StoreConfig};
 
 use crate::LATENCY;
 use crate::reliable::{Fixture, run_with_faults};
@@ -101,5 +101,52 @@ fn background_reads_yield_to_a_client_under_a_request_limit() {
         println!("p99 {:?}, {request_count} GETs, {refused_count} refused", latencies[989]);
         assert!(latencies[989] < 6 * LATENCY, "{:?}", latencies[989]);
         assert!(request_count - refused_count > 1500, "the background reads have starved");
+    });
+}
+
+/// The readers write no log to this shard, so only the latency of their reads shows its queue.
+#[test]
+fn backlog_of_other_servers_reads_yields_to_commits_after_an_outage() {
+    let config = FaultConfig {
+        max_bytes_per_second: 1_000_000.try_into().ok(),
+        ..FaultConfig::with_latency(LATENCY)
+    };
+    run_with_faults(1, config.clone(), async |Fixture { runtime, faults, counters, store }| {
+        let body = Bytes::from(vec![1; 4096]);
+        store.create_immutable(&get_entry_key(1, 0), body.clone()).await.unwrap();
+        let read_forever = |_| {
+            let reader = Store::new(runtime.clone(), counters.clone(), StoreConfig::default());
+            let (clock, key) = (runtime.clone(), get_entry_key(1, 0));
+            runtime.spawn(async move {
+                let read_block = async || reader.get_range(&key, 0..4096).await.unwrap();
+                for _ in 0..32 {
+                    read_block().await;
+                }
+                clock.sleep(2 * SECOND).await;
+                let read_blocks = async |_| loop {
+                    read_block().await;
+                };
+                join_all((0..64).map(read_blocks)).await;
+            })
+        };
+        let _readers = Vec::from_iter((0..4).map(read_forever));
+        runtime.sleep(3 * SECOND).await;
+        faults.set_config(FaultConfig { is_unavailable: true, ..config.clone() });
+        runtime.sleep(10 * SECOND).await;
+        faults.set_config(config.clone());
+        runtime.sleep(5 * SECOND).await;
+        let (start, earlier_bytes) =
+            (runtime.now(), counters.get_counts(Operation::Get).byte_count);
+        let mut max_latency = Duration::ZERO;
+        for number in 0..200 {
+            let commit_start = runtime.now();
+            store.create_immutable(&get_entry_key(2, number), body.clone()).await.unwrap();
+            max_latency = max_latency.max(runtime.now() - commit_start);
+        }
+        let read_bytes = counters.get_counts(Operation::Get).byte_count - earlier_bytes;
+        let read_rate = read_bytes as f64 / (runtime.now() - start).as_secs_f64();
+        println!("longest commit {max_latency:?}, {read_rate:.0} bytes a second read");
+        assert!(max_latency < SECOND * 4 / 10, "{max_latency:?}");
+        assert!(read_rate > 450_000.0, "the reads have left the shard idle: {read_rate}");
     });
 }

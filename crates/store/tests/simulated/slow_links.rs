@@ -206,3 +206,19 @@ fn upload_that_only_trickles_times_out() {
         assert_eq!(counters.get_counts(Operation::Put).error_count, 1);
     });
 }
+
+/// An open bug. The link needs 5 s for these entries, and each has a timeout of 4 s.
+#[test]
+#[should_panic(expected = "the log entries timed out and were sent again")]
+fn large_commits_do_not_congest_a_slow_link() {
+    const ENTRY_COUNT: u64 = 30;
+    run_with_faults(1, create_link(100), async |Fixture { counters, store, .. }| {
+        let commit = async |number| {
+            let key = get_log_entry_key(LogId(1), EntryNumber(number));
+            store.create_immutable(&key, create_body(2 * MIB)).await.unwrap();
+        };
+        join_all((0..ENTRY_COUNT).map(commit)).await;
+        let sent_mib = counters.get_counts(Operation::Put).byte_count / MIB;
+        assert!(sent_mib < ENTRY_COUNT * 3, "the log entries timed out and were sent again");
+    });
+}

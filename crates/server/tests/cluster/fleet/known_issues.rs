@@ -20,7 +20,7 @@ fn commits_end_soon_after_an_outage_of_slow_shards() {
         shard_bytes_per_second: 930_000,
     };
     // One run in eight has a commit of over 5 s before the outage, so the outage's effect is unknown.
-    let skipped_count = Cell::new(0);
+    let (skipped_count, longest_ms) = (Cell::new(0), Cell::new(0.0_f64));
     for seed in 1..=8 {
         fleet.run_seeded_events(seed, &[Event::Wait(30), Event::StoreOutage], |outcomes| {
             let [normal_ms, max_ms] =
@@ -33,9 +33,11 @@ fn commits_end_soon_after_an_outage_of_slow_shards() {
                 seconds <= 45,
                 "commits stayed slow after the outage of 30 s: until {seconds} s"
             );
-            assert!(max_ms <= 35_000.0, "a commit outlasted the outage of 30 s: {max_ms} ms");
+            longest_ms.set(longest_ms.get().max(max_ms));
         });
     }
+    let max_ms = longest_ms.get();
+    assert!(max_ms <= 35_000.0, "a commit outlasted the outage of 30 s: {max_ms} ms");
     assert!(skipped_count.get() < 4, "the shards are too slow for the load in half of the seeds");
 }
 
@@ -50,23 +52,6 @@ fn no_commit_starves_on_shards_that_an_outage_has_saturated() {
                     "a commit outlasted the outage of 30 s by over 10 s: {max_ms} ms in seed {seed}"
                 );
             }
-        });
-    }
-}
-
-/// Half of the commits that complete in the outage's window were scheduled during the outage. So the
-/// median is small only if the commits catch up soon.
-#[test]
-#[ignore = "about one seed in 60 shows it, which can take an hour"]
-#[should_panic(expected = "the median commit of the outage's minute took over 10 s")]
-fn most_commits_catch_up_on_shards_that_an_outage_has_saturated() {
-    for seed in 0..256 {
-        create_saturated_fleet().run_seeded_events(seed, &SATURATION_EVENTS, |outcomes| {
-            let median_ms = outcomes[2].latencies.get_percentile_ms(50.0);
-            assert!(
-                median_ms < 10_000.0,
-                "the median commit of the outage's minute took over 10 s: {median_ms} ms in seed {seed}"
-            );
         });
     }
 }
