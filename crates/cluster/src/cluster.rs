@@ -307,12 +307,10 @@ impl Cluster {
             self.fencer.install_fencer(&engine);
             engine.wait_until_fenced().await;
             let reserved_slot = self.relocator.take_reserved_slot();
-            let event = if reserved_slot.is_some() {
-                &crate::events::LOG_RELOCATED
-            } else {
+            let is_relocation = reserved_slot.is_some();
+            if !is_relocation {
                 tracing::warn!(log = %engine.get_incarnation().log, "fenced; rejoining as a new incarnation");
-                &crate::events::SERVER_REJOINED
-            };
+            }
             let mut earlier_logs = engine.list_earlier_logs();
             earlier_logs.insert(0, engine.get_incarnation().log);
             earlier_logs.truncate(MAX_EARLIER_LOG_COUNT);
@@ -346,7 +344,10 @@ impl Cluster {
             };
             match rejoin.await {
                 Ok(next) => {
-                    runtime.record_event(event);
+                    match is_relocation {
+                        true => runtime.record_event(&crate::events::LOG_RELOCATED),
+                        false => runtime.record_event(&crate::events::SERVER_REJOINED),
+                    }
                     next.set_earlier_logs(earlier_logs);
                     self.node.replace_engine(next);
                     self.settings.apply_settings();

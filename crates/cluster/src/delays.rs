@@ -7,8 +7,7 @@
 use serde::{Deserialize, Serialize};
 use snapdisk_format::manifest::Durability;
 
-use crate::lateness::{MEDIAN_FACTOR, MIN_SOURCE_LATENESS};
-use crate::load::ServerLoad;
+use crate::lateness::{MEDIAN_FACTOR, MIN_SOURCE_LATENESS, ServerLoad};
 use crate::quarantine::Admission;
 
 /// The seconds that a [`DelayReport`] covers.

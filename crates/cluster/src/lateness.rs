@@ -1,7 +1,7 @@
 //! Decides which servers are too late to receive volumes. A server is compared with the
 //! median of a sample, so a slow store or noise on all servers excludes none of them.
 
-use crate::load::{Lateness, ServerLoad};
+use serde::{Deserialize, Serialize};
 
 /// A server with less lateness keeps its volumes, whatever the others report.
 pub(crate) const MIN_SOURCE_LATENESS: Lateness =
@@ -9,6 +9,29 @@ pub(crate) const MIN_SOURCE_LATENESS: Lateness =
 pub(crate) const MEDIAN_FACTOR: f64 = 4.0;
 /// The hysteresis: a target's limit is this fraction of the limit at which its volumes would leave.
 const TARGET_LIMIT_FRACTION: f64 = 0.5;
+
+/// Two kinds of delay that a server adds to the requests of all its volumes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Lateness {
+    /// The fraction of the time in which a timer was due and the process did not run.
+    pub stall_fraction: f64,
+    /// The latency of the server's writes to its log.
+    pub log_write_seconds: f64,
+}
+
+/// The measurements that a server reports to the others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ServerLoad {
+    /// Always zero. A server of format version 4 requires the field, but reads only its own.
+    pub sustained_lateness: Lateness,
+    /// The higher one of the mean lateness of the last seconds and that of the last minute.
+    pub usual_lateness: Lateness,
+    /// The total cost of the server's volumes, in CPUs.
+    pub cost: f64,
+    pub cpu_count: usize,
+    /// The moves that the server's rebalancing has started in the last 10 s.
+    pub recent_move_count: usize,
+}
 
 impl Lateness {
     pub(crate) fn exceeds(self, limit: Self) -> bool {

@@ -12,6 +12,7 @@ use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_store::Store;
 
 use crate::delays::{DelayReport, REPORTED_SAMPLE_COUNT};
+use crate::lateness::{Lateness, ServerLoad};
 use crate::quarantine::{Admission, Quarantine};
 
 /// The period of the timer whose delays reveal stalls.
@@ -40,29 +41,6 @@ const SECONDS_PER_WRITTEN_BYTE: f64 = 4e-9;
 /// The process's CPU time scales the costs above by at most this factor. The rest is attributed to
 /// work that no move reduces, such as compaction and the replicas of other servers.
 const MAX_COST_FACTOR: f64 = 4.0;
-
-/// Two kinds of delay that a server adds to the requests of all its volumes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Lateness {
-    /// The fraction of the time in which a timer was due and the process did not run.
-    pub stall_fraction: f64,
-    /// The latency of the server's writes to its log.
-    pub log_write_seconds: f64,
-}
-
-/// The measurements that a server reports to the others.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct ServerLoad {
-    /// Always zero. A server of format version 4 requires the field, but reads only its own.
-    pub sustained_lateness: Lateness,
-    /// The higher one of the mean lateness of the last seconds and that of the last minute.
-    pub usual_lateness: Lateness,
-    /// The total cost of the server's volumes, in CPUs.
-    pub cost: f64,
-    pub cpu_count: usize,
-    /// The moves that the server's rebalancing has started within [`MOVE_COUNT_DURATION`].
-    pub recent_move_count: usize,
-}
 
 /// What an owner knows about one volume. A move sends it to the next owner.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use snapdisk_volume::volume::Volume;
 
 use crate::delays::DelayReport;
 use crate::error::OwnerError;
-use crate::load::ServerLoad;
+use crate::lateness::ServerLoad;
 use crate::node::Node;
 use crate::request::{ServerRequest, VolumeRequest};
 

@@ -1,5 +1,5 @@
 use super::*;
-use crate::load::Lateness;
+use crate::lateness::Lateness;
 
 /// `get_wait_ms` returns the wait of the `store` commits that many seconds ago.
 fn create_report(get_wait_ms: impl Fn(usize) -> u16) -> DelayReport {

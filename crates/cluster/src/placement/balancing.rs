@@ -306,13 +306,15 @@ impl Balancer {
             return false;
         }
         runtime.mark_coverage("volume_rebalanced");
-        runtime.record_event(match reason {
-            MoveReason::Slow(Signal::Stalls) => &events::MOVED_FOR_STALLS,
-            MoveReason::Slow(_) | MoveReason::SlowUnderLoad(_) => &events::MOVED_FOR_COMMITS,
-            MoveReason::UnsupportedClass => &events::MOVED_FOR_CLASS,
-            MoveReason::Busy => &events::MOVED_FOR_LOAD,
-            MoveReason::Surplus => &events::MOVED_FOR_SURPLUS,
-        });
+        match reason {
+            MoveReason::Slow(Signal::Stalls) => runtime.record_event(&events::MOVED_FOR_STALLS),
+            MoveReason::Slow(_) | MoveReason::SlowUnderLoad(_) => {
+                runtime.record_event(&events::MOVED_FOR_COMMITS)
+            }
+            MoveReason::UnsupportedClass => runtime.record_event(&events::MOVED_FOR_CLASS),
+            MoveReason::Busy => runtime.record_event(&events::MOVED_FOR_LOAD),
+            MoveReason::Surplus => runtime.record_event(&events::MOVED_FOR_SURPLUS),
+        }
         true
     }
 }

@@ -2,7 +2,8 @@
 
 use snapdisk_format::manifest::{Durability, Incarnation};
 
-use crate::load::{ServerLoad, VolumeLoad, get_host};
+use crate::lateness::ServerLoad;
+use crate::load::{VolumeLoad, get_host};
 use crate::quarantine::Admission;
 
 /// Each new owner reads all of a closed log's indexes from one shard, so their number is bounded.

@@ -1,5 +1,5 @@
 use super::*;
-use crate::load::ServerLoad;
+use crate::lateness::ServerLoad;
 use crate::placement::scoring::tests::create_target;
 use crate::quarantine::Admission;
 
