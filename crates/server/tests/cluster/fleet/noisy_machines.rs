@@ -20,7 +20,9 @@ const STALL_MILLISECONDS: [u64; 8] = [3, 3, 5, 5, 10, 15, 30, 80];
 async fn stall_server(runtime: &Runtime, random: Random, node: &Node, end: Instant) {
     let mean_stall =
         Duration::from_millis(STALL_MILLISECONDS.iter().sum()) / STALL_MILLISECONDS.len() as u32;
-    let draw_time = |max_delay| runtime.now() + random.draw_duration(Duration::ZERO..=max_delay);
+    let draw_time = |max_delay: Duration| {
+        runtime.now() + Duration::from_micros(random.draw_number(0..=max_delay.as_micros() as u64))
+    };
     while runtime.now() < end {
         let level_end = end.min(draw_time(MAX_LEVEL_DURATION));
         let fraction = random.pick_item(&STALL_FRACTIONS);
