@@ -40,6 +40,7 @@ instead, and a commit needs many. This table has 420 periods of 5 s, and estimat
 The round trip to the peers then overlaps the flush's, and a slow client often needs no flush message at all. A wrong guess costs a smaller record, at most 64 times for each flush.
 With one write for each flush, 1,500 commits of `qemu-img bench` on loopback took 1.3 to 1.5 s instead of 2.0 to 3.0 s. Writes at depth 32 and bulk writes did not change.
 But 32 serial writes for each flush caused 5,900 records instead of 250, and 3.3 s of the servers' processor time instead of 1.4, at the same speed.
+So two flushes in a row that follow over four bursts turn early commits off.
 Such a commit is an ordinary write-back, so no rule of durability changes. A flush that the gateway answers itself is missing from the server's counts, as one without writes already was.
 
 | Option | Outcome |

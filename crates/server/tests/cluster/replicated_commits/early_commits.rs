@@ -48,3 +48,24 @@ fn writes_without_flushes_get_a_bounded_number_of_early_commits() {
         });
     }
 }
+
+#[test]
+fn client_with_many_serial_writes_for_each_flush_gets_one_commit_for_them() {
+    run_configured_cluster(3, use_separate_domains, async |cluster| {
+        let (client, _task) = attach_gateway_and_commit(cluster).await;
+        let commit_writes = async |flush_count| {
+            for _ in 0..flush_count {
+                for block in 0..16 {
+                    client.write(block * 4096, create_block(block + 1)).await.unwrap();
+                }
+                client.flush().await.unwrap();
+            }
+        };
+        commit_writes(10).await;
+        let earlier_count = count_commits(cluster);
+        commit_writes(10).await;
+        // The write-back of old writes can add one.
+        let commit_count = count_commits(cluster) - earlier_count;
+        assert!(commit_count <= 11, "{commit_count} commits");
+    });
+}
