@@ -16,6 +16,7 @@ use tokio::sync::Notify;
 
 use super::active_set::ActiveSet;
 use super::backlog::Backlog;
+use super::entry_delay::EntryDelay;
 use super::evicted::EvictedRecord;
 use super::interface::ReplicationStatus;
 use super::peer_lag::SAMPLE_INTERVAL;
@@ -24,9 +25,7 @@ use crate::ownership::RoundNumber;
 use crate::progress::LogPositions;
 use crate::writer::EntryQueue;
 
-/// The age at which an entry is sent although the set has acknowledged its records.
-const ENTRY_DELAY: Duration = Duration::from_millis(250);
-/// With that delay and a round trip, a write is still stored within half a second.
+/// With the [`EntryDelay`] and a round trip, a write is still stored within half a second.
 const PACED_UPLOAD_DURATION: Duration = Duration::from_millis(100);
 /// Entries are sent without that delay while a member's acknowledgement takes longer than this.
 const FALLBACK_DELAY: Duration = Duration::from_millis(20);
@@ -64,6 +63,7 @@ struct State {
     set: Option<ActiveSet>,
     /// The owner's replica in `set`, or in the previous set until its records are stored.
     own_replica: Option<Arc<ReplicaStream>>,
+    entry_delay: EntryDelay,
     replica_commit_count: u64,
 }
 
@@ -387,7 +387,7 @@ impl Committer {
     /// Returns the earliest time at which the next entry can be due, if there is one. It assumes
     /// that a message is sent at `now`, so that no commit has to wake the writer.
     fn get_entry_deadline(&self, now: Instant) -> Option<Instant> {
-        let State { backlog, set, .. } = &*self.state.lock();
+        let State { backlog, set, entry_delay, .. } = &*self.state.lock();
         let entry = backlog.get_next_entry()?;
         if !backlog.get_reload_range().is_empty() {
             self.reload_due.notify_one();
@@ -397,7 +397,7 @@ impl Committer {
         Some(match set {
             Some(set) if !is_urgent && !set.has_failed_member() => {
                 let fallback_time = set.get_oldest_send_time().unwrap_or(now) + FALLBACK_DELAY;
-                fallback_time.min(entry.created_at + ENTRY_DELAY)
+                fallback_time.min(entry.created_at + entry_delay.get_duration())
             }
             _ => now,
         })
@@ -435,7 +435,10 @@ impl EntryQueue for Committer {
     }
 
     fn release_records(&self, end: RecordNumber) {
-        let State { backlog, set, .. } = &mut *self.state.lock();
+        let State { backlog, set, entry_delay, .. } = &mut *self.state.lock();
+        if let Some(time) = backlog.get_oldest_append_time().filter(|_| backlog.get_start() < end) {
+            entry_delay.record_stored_age(self.log.runtime.now() - time);
+        }
         backlog.remove_stored_records(end);
         if let Some(set) = set {
             set.skip_stored_records(end);

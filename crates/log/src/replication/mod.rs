@@ -4,6 +4,7 @@ mod active_set;
 mod backlog;
 mod committer;
 mod encoded_blocks;
+mod entry_delay;
 mod evicted;
 mod interface;
 mod peer_lag;

@@ -99,6 +99,20 @@ async fn verify_takeover(cluster: &Cluster, index: usize, block_count: u64) {
 }
 
 #[test]
+fn writes_are_stored_within_half_a_second_although_uploads_take_300_ms() {
+    run_configured_cluster(3, use_separate_domains, async |cluster| {
+        let client = connect_volume(cluster).await;
+        cluster.nodes[0].set_store_latency(Duration::from_millis(300));
+        commit_blocks(cluster, &client, 0..100).await;
+        for block in 100..400 {
+            commit_blocks(cluster, &client, block..block + 1).await;
+            let age = get_replication(cluster).unstored_age_milliseconds;
+            assert!(age <= 500, "the store lacks a write that is {age} ms old");
+        }
+    });
+}
+
+#[test]
 fn commits_skip_the_store_and_reach_it_in_few_entries() {
     run_configured_cluster(3, use_separate_domains, async |cluster| {
         let client = connect_volume(cluster).await;
