@@ -72,6 +72,9 @@ On 18 separate machines, two runs of 30 s each had a p99 at the clients of 108 a
 **On saturated shards** (`create_saturated_fleet`, 14 seeds) the longest commit of an outage was 31.5 to 34.8 s with it, and 32.1 to 36.5 s without. That of a rolling restart was 11.1 to 15.6 s, against 10.4 to 13.6 s.
 A pause of 30 s after any upload of over 2 s changed neither, and was dropped. On an earlier base, one seed exceeded the limit of `no_commit_starves_on_shards_that_an_outage_has_saturated`, with 43 s.
 
+**Tests.** In 500 seeds, the secondary shard acknowledged 695 entries and was sealed 200 times. Each of the eight mutations in `secondary-shard.toml` fails a test in `crates/log/tests/writer/secondary.rs`.
+They ran on only five seeds, which detect three of them.
+
 ## Bugs
 
 | Found by | Symptom | Cause | Fix and test |
