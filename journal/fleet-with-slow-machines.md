@@ -73,7 +73,7 @@ their failure puts on the others do not exist on one machine. 18 servers come fi
 
 ## Second answer
 
-No. [The manual](../docs/fleet.md#results) has the three runs of `a43bc3ed`. The p99 of 150 servers was 350 ms for `replicated` and 6.4 s for `store`, against 95 and 210 ms in the
+No. [A later section](#failures-of-150-servers) has the three runs of `a43bc3ed`. The p99 of 150 servers was 350 ms for `replicated` and 6.4 s for `store`, against 95 and 210 ms in the
 runs below. The machines were different ones, with a mean steal time of 0.75 cores, which is more than a server uses, and the generators' lateness had a p99 of 6 to 9 ms on the median machine
 and 67 ms on the worst. **No older build ran on the same machines, so these runs do not separate the noise from a regression.** The next section has that comparison for 18 servers.
 
@@ -106,6 +106,41 @@ The script interrupted most runs during the read-back or the deletion of their v
 In the third `replicated` run of `a43bc3ed`, some generators were not ready in time, so it had only about two thirds of the load and flatters that build.
 The variation between runs exceeds the difference between the builds. So these machines explain most of the fleet's figures, and the moves and peer replacements show **no gain in the p99** on them.
 They may prevent the worst runs: only `1360de2b` exceeded 1 s, in two runs of six.
+
+## Failures of 150 servers
+
+Each column is one run of commit `a43bc3ed`. The first table covers 50 s without failures. Steal time is the CPU time that a machine's host withheld from it.
+
+| | `replicated`, 150 servers | `store`, 150 servers | `store`, 18 servers |
+|---|---|---|---|
+| Commit p50 | 24 ms | 97 ms | 79 ms |
+| Commit p99 | 350 ms | 6.4 s and rising | 256 ms |
+| Read p50; p99 | 17; 168 ms | 24; 174 ms | 11; 69 ms |
+| A server's steal time in cores of 4: mean; most | 0.77; 2.1 | 0.74; 2.0 | 0.42; 0.9 |
+| A server's CPU use in cores: mean; most | 0.61; 1.03 | 0.43; 0.82 | 0.48; 0.68 |
+| A server's peak RSS in MiB: mean; most | 464; 555 | 402; 511 | 365; 396 |
+| PUTs; GETs; LISTs a second for each server | 42; 29; 4.6 | 94; 31; 4.7 | 95; 18; 1.4 |
+
+A generator keeps at most four commits of a volume in flight, so a volume whose commits take over 200 ms falls behind, and its backlog counts as latency.
+150 `store` servers therefore completed 3% fewer commits than were due. Each of their shards received about 100 MB/s.
+
+A cell has the longest commit of any volume, and then the p99 of the event's median second. The 150 `store` servers are omitted, since their backlog hides the events.
+
+| Second | Event | `replicated`, 150 servers | `store`, 18 servers |
+|---|---|---|---|
+| 10 | None | 8.7 s; 297 ms | 0.7 s; 150 ms |
+| 60 | One server killed | 1.7 s; 224 ms | 2.6 s; 185 ms |
+| 75 | One paused for 20 s | 2.7 s; 196 ms | 2.4 s; 141 ms |
+| 105 | A tenth paused for 10 s, and then killed | 8.7 s; 475 ms | 3.0 s; 201 ms |
+| 135 | Each is stopped and started, all within 55 s | 48 s; 5.8 s | 4.8 s; 1.4 s |
+| 205 | Store outage of 30 s | 89 s, ending after it; 5.2 s | 32 s; all stall |
+
+- **Restart a few servers at a time, and wait for each.** At this rate, 35 of the 150 were not serving again when the outage began, and waited for its end.
+  83% of the `replicated` commits continued through that outage, and some volumes had not caught up 40 s after it.
+- `store` commits resumed within a second of the outage's end, at 1.5 to 2 times the normal rate. The reads of 18 servers were normal after 4 s.
+- The final read-back of all written data completed only with 18 servers (52 GiB). With 150, it had checked 416 GiB of `store` volumes at its time limit.
+  It did not run for `replicated` volumes, since three of the in-memory shards had exited in the last seconds, probably for lack of memory.
+- The ignored tests `fleet_of_150_servers_survives_each_failure_*` run such failures in virtual time. They missed their limit of 3 s when they last ran; see the [known issues](../docs/known-issues.md).
 
 ## Earlier runs on less noisy machines
 

@@ -7,24 +7,21 @@ set tics nomirror
 set ylabel "commit latency (ms)"
 
 set terminal svg size 900,680 font "sans-serif,12" background "white"
-set output "failures.svg"
+set output "commits.svg"
 set key outside top center horizontal samplen 2
-set xrange [10:275]
-set xtics autofreq 30
 set xlabel "seconds, by the time of completion"
 set logscale y
-set yrange [10:200000]
-array seconds[5] = [60, 75, 105, 135, 205]
-array events[5] = ["kill", "pause", "10% lost", "rolling restart", "store outage"]
-do for [index = 1:|events|] {
-    set arrow from seconds[index], graph 0 to seconds[index], graph 1 nohead dt 3 lc "gray40"
-    set label events[index] at seconds[index] + 0.5, graph (index % 2 ? 0.96 : 0.89) font ",11"
-}
+set yrange [5:100000]
+array classes[2] = ["store", "replicated"]
+array kill_seconds[2] = [100, 70]
 set multiplot layout 2, 1
-do for [class in "store replicated"] {
+do for [index = 1:|classes|] {
+    class = classes[index]
     set title class
-    plot "failures-".class.".csv" using "second":"max_ms" with lines title "maximum" lc "#d55e00", \
-        "" using "second":"p99_ms" with lines title "p99" lc "#0072b2", \
+    set arrow 1 from kill_seconds[index], graph 0 to kill_seconds[index], graph 1 nohead dt 3 lc "gray40"
+    set label 1 "kill" at kill_seconds[index] + 0.5, graph 0.96 font ",11"
+    plot class."-a43bc3ed.csv" using "second":"p99_ms" with lines title "p99 of a43bc3ed" lc "#d55e00", \
+        class."-5be846b6.csv" using "second":"p99_ms" with lines title "p99" lc "#0072b2", \
         "" using "second":"p50_ms" with lines title "p50" lc "#009e73"
 }
 unset multiplot
