@@ -46,6 +46,14 @@ Each topic lists its basic designs first.
 - [Sequential writes on two cores](sequential-writes-on-two-cores.md)
 - [A smaller disk cache kept its space](smaller-disk-cache-kept-its-space.md)
 - [Two stalls with `commit_mode = checkpoint-per-flush`](checkpoint-per-flush.md)
+- [One design for all checkpoints of a server](checkpoint-scheduling.md)
+- [Checkpoints stayed collapsed after an overload](checkpoints-after-an-overload.md)
+- [Checkpoints on a slow shard are cancelled, and its quiet volumes are slowed](checkpoints-on-a-slow-shard.md)
+- [Concurrent checkpoints exceeded the memory limit](concurrent-checkpoints-exceeded-the-memory-limit.md)
+- [One shard's outage stopped the checkpoints on all shards](failed-shard-stopped-all-checkpoints.md)
+- [One volume's failing uploads delayed the large commits of others](failing-uploads-of-one-volume.md)
+- [One crash stalled all writes of the successor](successor-stalled-after-a-failover.md)
+- [Repeating late entries on a secondary shard](secondary-shard.md)
 
 ## Ownership and takeover
 
@@ -77,6 +85,7 @@ Each topic lists its basic designs first.
 - [A restarted owner could not prove its exit without a peer set](owner-without-a-peer-set.md)
 - [A replaced owner committed past the seal of its rebuilt log](seal-of-a-rebuilt-log.md)
 - [The forced deletion of a damaged manifest fences its owner](unknown-owner-fence.md)
+- [The takeover of a long log exceeded the memory limit](takeover-of-a-long-log.md)
 
 ## Replication
 
@@ -102,6 +111,10 @@ Each topic lists its basic designs first.
 - [The rollback of the last replica disk cannot be detected](rolled-back-replica-disks.md)
 - [A takeover created the successor's replicated log too late](serial-creation-of-a-replicated-log.md)
 - [A seal of many records never ended on a slow disk](slow-seals.md)
+- [The tail of replicated commits on noisy machines](replicated-tail.md)
+- [Equal stalls of all servers replaced peers](equal-stalls-replaced-peers.md)
+- [Slow uploads delayed replicated writes beyond half a second](slow-uploads-missed-half-a-second.md)
+- [Stalled reads stopped a gateway's replicated commits](stalled-reads-stopped-a-gateways-commits.md)
 
 ## Moves, drains and shutdowns
 
@@ -123,6 +136,9 @@ Each topic lists its basic designs first.
 - [A closed standard output hid a failed drain](closed-output-hid-a-failed-drain.md)
 - [A move paused a volume for the whole outage of a shard](pauses-in-an-outage.md)
 - [A fork stalls if one shard has its source and its owner's log](fork-stalled-with-its-source-and-log.md)
+- [Slow servers are judged by what their commits wait](slow-servers.md)
+- [The pause of a move](pause-of-a-move.md)
+- [A slow move on an overloaded host closes a plain connection](slow-move-closes-a-connection.md)
 
 ## Gateways
 
@@ -156,6 +172,8 @@ Each topic lists its basic designs first.
 - [A resume could not find its owner in a store outage](resume-missed-its-owner-in-an-outage.md)
 - [An unused incoming gateway took the volume from the migrated guest](unused-incoming-gateway-took-the-volume.md)
 - [An attachment that started again kept the content token](restarted-attachment-kept-the-content-token.md)
+- [An incoming gateway dropped a first write that DISC followed](first-write-before-disc.md)
+- [A kernel device's waiting write replaced a later write of the source](waiting-write-of-a-kernel-device.md)
 
 ## Kernel devices and hosts
 
@@ -301,6 +319,7 @@ Each topic lists its basic designs first.
 - [The API ignored unknown query parameters and bodies](unknown-api-parameters.md)
 - [A request of unproven age hid a failover](unproven-request-after-a-stopped-clock.md)
 - [A refused `volume set` had changed the settings](refused-update-changed-settings.md)
+- [The CLI did not name the peers that a volume waited for](cli-hid-awaited-peers.md)
 
 ## Snapshots, compaction and GC
 
@@ -363,6 +382,7 @@ Each topic lists its basic designs first.
 - [A takeover stored a wrong response for a copy as its entry](wrong-body-for-an-entry-copy.md)
 - [A lost export record admitted an old client to other content](lost-export-record.md)
 - [The loss of an idle volume's manifest lost a month of its scheduled snapshots](lost-manifest-hid-scheduled-snapshots.md)
+- [`check` takes minutes after a failover of replicated volumes](check-after-a-replicated-failover.md)
 
 ## Copies and restores of a bucket
 
@@ -388,6 +408,7 @@ Each topic lists its basic designs first.
 - [A server aborted at its limit on threads](thread-limit.md)
 - [Flushes were acknowledged for data that the store lacked](unverified-uploads.md)
 - [The check of an empty listing read delete markers and foreign keys](empty-listing-left-its-directory.md)
+- [Bulk transfers congested a slow link](bulk-transfers-on-slow-links.md)
 
 ## Credentials and TLS
 
@@ -437,6 +458,7 @@ Each topic lists its basic designs first.
 - [A slow backup counted as the newest](slow-backup-counted-as-newest.md)
 - [Failed retries made a tenant's volume undeletable](unfinished-requests-filled-a-reservation.md)
 - [A verified fork could not be restored](verified-fork-could-not-be-restored.md)
+- [The usage omitted reads in a move, and had a gateway's flushes instead of its clients'](usage-counts-across-moves.md)
 
 ## Upgrades
 
@@ -452,6 +474,7 @@ Each topic lists its basic designs first.
 - [During an upgrade, a young snapshot request lacked a write](young-request-during-an-upgrade.md) (superseded)
 - [Format version 5](format-version-5.md)
 - [New refusals shifted the encoding of the old ones](new-refusals-shifted-the-encoding.md)
+- [A short outage restarted the wait for an unreachable old server](outage-restarted-the-activation-wait.md)
 
 ## Fleet and release measurements
 
@@ -468,6 +491,7 @@ Each topic lists its basic designs first.
 - [Ceph RBD beside `replicated`](ceph-comparison.md)
 - [Where the time goes on 150 servers](where-the-time-goes.md)
 - [What the fixes of version 5 cost on the main job](cost-of-the-fixes-of-version-5.md)
+- [The limit of a commit on noisy machines](limit-of-noisy-machines.md)
 
 ## Tests
 
@@ -497,6 +521,7 @@ Each topic lists its basic designs first.
 - [Cases that no test covered](untested-cases.md)
 - [Two seeds exceeded the latency limit without a fault](latency-limit-of-the-simulator.md)
 - [Agents, handovers and backups in the fault test](agents-and-backups-in-the-fault-test.md)
+- [Review of the tests that changed with the work on latency and overload](review-of-tests-of-latency-and-overload.md)
 
 ## Structure and reviews
 

@@ -7,7 +7,7 @@ and how is the rest divided between the client's machine, the gateway, moves and
 
 ## The empty protocol
 
-A program of 70 lines ran beside the load, on the same machines and the servers' cores. A client sends 24 KiB through a local relay, which stands for the gateway, and then a flush.
+A small program ran beside the load, on the same machines and the servers' cores. A client sends 24 KiB through a local relay, which stands for the gateway, and then a flush.
 For `replicated`, the server and two neighbours then fsync 12 KiB. For `store`, it sends 12 KiB to a shard's machine, which answers after 50 ms. Two more variants stop at the relay and at the server.
 Each client machine makes 18 such commits a second of each variant, one a second on each connection, timed from their schedule.
 
