@@ -115,6 +115,7 @@ Each topic lists its basic designs first.
 - [Equal stalls of all servers replaced peers](equal-stalls-replaced-peers.md)
 - [Slow uploads delayed replicated writes beyond half a second](slow-uploads-missed-half-a-second.md)
 - [Stalled reads stopped a gateway's replicated commits](stalled-reads-stopped-a-gateways-commits.md)
+- [After an outage, new replicated writes wait for the backlog](backlog-delays-new-writes.md)
 
 ## Moves, drains and shutdowns
 
@@ -139,6 +140,7 @@ Each topic lists its basic designs first.
 - [Slow servers are judged by what their commits wait](slow-servers.md)
 - [The pause of a move](pause-of-a-move.md)
 - [A slow move on an overloaded host closes a plain connection](slow-move-closes-a-connection.md)
+- [A burst of attachments is placed unevenly](uneven-bursts-of-attachments.md)
 
 ## Gateways
 

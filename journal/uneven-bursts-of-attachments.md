@@ -6,5 +6,5 @@
 reports only the volumes whose acquisition has ended. So, from reading the code, all placements within a few round trips choose the same server, and the rebalancing corrects that under load.
 Moves do not explain all: two runs without any had reads of 204 and 317 ms, on a busy machine.
 
-**Attempt, not merged.** Each server also reported its running acquisitions, which placement added to its volumes. In virtual time, 120 attachments at intervals of 2 ms then gave
+**Attempt, not merged** (`b0ef6908`). Each server also reported its running acquisitions, which placement added to its volumes. In virtual time, 120 attachments at intervals of 2 ms then gave
 each of three servers 38 to 42 volumes, in four seeds. But `no_commit_starves_on_shards_that_an_outage_has_saturated` failed in that build, and it is not known whether this change was the cause.
