@@ -2,7 +2,7 @@
 
 ## After the changes of the commit path
 
-Commit `5be846b6` has the [rule for slow servers](slow-servers.md), the [secondary shard](secondary-shard.md) and [early commits](replicated-tail.md). It ran once for each class, with the method of the
+Commit `4f6ed1d4` has the [rule for slow servers](slow-servers.md), the [secondary shard](secondary-shard.md) and [early commits](replicated-tail.md). It ran once for each class, with the method of the
 [first run](#the-first-run), and `a43bc3ed` followed it on the same machines; [the manual](../docs/fleet.md#results) compares them. Each run had empty shards and caches, and one server was killed 20 s before its end.
 Unless a row says otherwise, it covers the time from second 20 to that kill. All reads were correct, and 214 and 166 GiB were read back. The four runs occupied 1,200 cores for 20 minutes.
 

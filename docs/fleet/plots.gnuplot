@@ -21,7 +21,7 @@ do for [index = 1:|classes|] {
     set arrow 1 from kill_seconds[index], graph 0 to kill_seconds[index], graph 1 nohead dt 3 lc "gray40"
     set label 1 "kill" at kill_seconds[index] + 0.5, graph 0.96 font ",11"
     plot class."-a43bc3ed.csv" using "second":"p99_ms" with lines title "p99 of a43bc3ed" lc "#d55e00", \
-        class."-5be846b6.csv" using "second":"p99_ms" with lines title "p99" lc "#0072b2", \
+        class."-4f6ed1d4.csv" using "second":"p99_ms" with lines title "p99" lc "#0072b2", \
         "" using "second":"p50_ms" with lines title "p50" lc "#009e73"
 }
 unset multiplot
