@@ -52,6 +52,8 @@ pub enum Feature {
     ContentSalt,
     /// [`crate::manifest::Attachment::reported_flush_count`].
     FlushReports,
+    /// [`crate::log::LogState::uses_secondary_shard`].
+    SecondaryShard,
 }
 
 /// A request needs a [`Feature`] whose format version the cluster has not activated.
@@ -101,6 +103,7 @@ impl Feature {
             Self::AttachedForks => 4,
             Self::Tenants => 4,
             Self::LabeledUpdates => 5,
+            Self::SecondaryShard => 5,
             Self::Handover => 4,
             Self::GatewayIdleTime | Self::ContentSalt | Self::FlushReports => 5,
             Self::EarlierHandovers | Self::ReversibleExpiry => 5,

@@ -55,6 +55,11 @@ pub fn get_owner_process_key(log: LogId) -> String {
     format!("logs/{log}/owner-process")
 }
 
+/// The [`crate::log::SecondaryUse`] of `log`.
+pub fn get_secondary_use_key(log: LogId) -> String {
+    format!("logs/{log}/secondary-use")
+}
+
 pub fn get_log_state_key(log: LogId) -> String {
     format!("logs/{log}/state")
 }
@@ -75,6 +80,33 @@ pub fn get_copy_key(key: &str) -> String {
 /// Inverts [`get_copy_key`]. Returns any other key unchanged.
 pub fn get_original_key(key: &str) -> &str {
     key.strip_prefix(COPIES_PREFIX).unwrap_or(key)
+}
+
+/// Returns the prefix of the entries that `log` repeats on its secondary shard. `salt` selects that shard.
+pub fn get_secondary_prefix(log: LogId, salt: u64) -> String {
+    format!("{ENTRY_COPIES_PREFIX}{log}-{salt}/entries/")
+}
+
+/// Returns both keys of entry `number` under a result of [`get_secondary_prefix`].
+pub fn get_secondary_keys(prefix: &str, number: EntryNumber) -> [String; 2] {
+    [0, 1].map(|index| format!("{prefix}{:016x}-{index}", number.0))
+}
+
+/// Inverts [`get_secondary_keys`]. Returns `None` for any other key.
+pub fn parse_secondary_key(key: &str) -> Option<(LogId, EntryNumber)> {
+    let (partition, name) = key.strip_prefix(ENTRY_COPIES_PREFIX)?.split_once("/entries/")?;
+    let ((log, salt), (number, _)) = (partition.split_once('-')?, name.split_once('-')?);
+    let (log, number) = (log.parse().ok()?, EntryNumber(u64::from_str_radix(number, 16).ok()?));
+    let keys = get_secondary_keys(&get_secondary_prefix(log, salt.parse().ok()?), number);
+    keys.iter().any(|expected| expected == key).then_some((log, number))
+}
+
+/// Like [`parse_object_key`], but also accepts the other keys that have the bytes of a log entry.
+pub fn parse_object_or_copy_key(key: &str) -> Option<ObjectId> {
+    match parse_secondary_key(key) {
+        Some((log, number)) => Some(ObjectId::LogEntry { log, number }),
+        None => parse_object_key(get_original_key(key)),
+    }
 }
 
 pub fn get_object_key(object: ObjectId) -> String {

@@ -54,6 +54,13 @@ pub struct LogState {
     /// All entries below this one are stored. Later ones may be stored too.
     #[serde(rename = "committed_count")]
     pub stored_end: EntryNumber,
+    /// The entries from `stored_end` to this one are acknowledged, but may be only on the secondary shard.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub acknowledged_end: Option<EntryNumber>,
+    /// The server may acknowledge an entry that only the secondary shard has, so a takeover seals that
+    /// shard too. Needs format version 5.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub uses_secondary_shard: bool,
     /// The stored entries that no stored entry summarizes.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub summaries: Vec<EntrySummary>,
@@ -129,6 +136,19 @@ pub fn convert_to_milliseconds(duration: Duration) -> u64 {
 
 impl Record for LogState {
     const MAGIC: [u8; 4] = *b"SDLS";
+}
+
+/// A copy of [`LogState::uses_secondary_shard`], which is set before that field. It outlasts a state that
+/// the store loses, and then replaces with a late duplicate of an earlier version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SecondaryUse {
+    /// Grows with each change, so that no two records of a log have the same ETag.
+    pub version: u64,
+    pub is_enabled: bool,
+}
+
+impl Record for SecondaryUse {
+    const MAGIC: [u8; 4] = *b"SDSU";
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -228,6 +248,9 @@ pub struct EntryMetadata {
     /// follows the other fields. Needs format version 3.
     #[serde(skip)]
     pub summaries: Vec<EntrySummary>,
+    /// Like [`LogState::acknowledged_end`], when this entry was built. If present, it is the last field.
+    #[serde(skip)]
+    pub acknowledged_end: Option<EntryNumber>,
 }
 
 /// Limits the effect of an unreadable entry that no index lists to the volumes with a batch in it.
@@ -250,6 +273,12 @@ impl EntryMetadata {
         let positions = self.iterate_all_batches().filter_map(|batch| batch.gateway_position);
         let hashes: Vec<_> = positions.map(|position| position.write_hash).collect();
         let body = match (self.summaries.is_empty(), hashes.iter().all(Option::is_none)) {
+            _ if self.acknowledged_end.is_some() => postcard::to_stdvec(&(
+                self,
+                &self.summaries,
+                hashes,
+                self.acknowledged_end.as_slice(),
+            )),
             (true, true) => postcard::to_stdvec(self),
             (false, true) => postcard::to_stdvec(&(self, &self.summaries)),
             // A server of format version 3 ignores the bytes after the summaries.
@@ -282,6 +311,7 @@ impl EntryMetadata {
             postcard::take_from_bytes(body).map_err(DecodeError::from_cause)?;
         metadata.summaries = take_optional_list(&mut remainder)?;
         let hashes: Vec<Option<WriteHash>> = take_optional_list(&mut remainder)?;
+        metadata.acknowledged_end = take_optional_list(&mut remainder)?.pop();
         let indexed_batches = metadata.index.iter_mut().flat_map(|(_, batches)| batches);
         let batches = metadata.batches.iter_mut().chain(indexed_batches);
         for (position, hash) in batches.filter_map(|it| it.gateway_position.as_mut()).zip(hashes) {

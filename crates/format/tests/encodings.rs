@@ -66,6 +66,7 @@ fn create_metadata(extents: Vec<StoredExtent>) -> EntryMetadata {
             number: EntryNumber(1),
             last_sequences: [(VolumeId(1), WriteSequence(3))].into(),
         }],
+        acknowledged_end: None,
     }
 }
 
@@ -135,6 +136,31 @@ fn entry_metadata_is_read_from_any_sufficient_suffix() {
         EntryMetadata::decode_suffix(&key, &entry[17..]),
         Err(DecodeError::Truncated { .. })
     ));
+}
+
+#[test]
+fn acknowledged_end_follows_the_other_fields_of_an_entry() {
+    for metadata in [create_metadata(Vec::new()), EntryMetadata::default()] {
+        let metadata = EntryMetadata { acknowledged_end: Some(EntryNumber(300)), ..metadata };
+        let entry = metadata.finish_entry(ObjectBuilder::new(ENTRY, 0, true));
+        assert_eq!(
+            EntryMetadata::decode_suffix(&keys::get_object_key(ENTRY), &entry),
+            Ok(metadata)
+        );
+    }
+}
+
+#[test]
+fn only_secondary_keys_are_parsed_as_such() {
+    let (log, number) = (LogId(7), EntryNumber(26));
+    let [_, key] = keys::get_secondary_keys(&keys::get_secondary_prefix(log, 12), number);
+    assert_eq!(key, "copies/logs/0000000000000007-12/entries/000000000000001a-1");
+    assert_eq!(keys::parse_secondary_key(&key), Some((log, number)));
+    for other_key in
+        [key.replace("a-1", "a-2"), keys::get_copy_key(&keys::get_log_entry_key(log, number))]
+    {
+        assert_eq!(keys::parse_secondary_key(&other_key), None);
+    }
 }
 
 #[test]

@@ -17,6 +17,8 @@ use snapdisk_store::Store;
 
 use crate::entry_copy::try_seal_entry;
 use crate::recovery::{list_entries, read_entry_metadata, restore_damaged_entries};
+use crate::secondary::objects::SecondaryObjects;
+use crate::secondary::sealing::{is_secondary_required, read_secondary_use, seal_both_shards};
 use crate::state::{read_log_state, swap_phase, swap_state};
 
 /// Returns how long after a read of `state` its lease has certainly expired.
@@ -185,11 +187,26 @@ async fn seal_log(
     if !state.is_rebuilt && store.accepts_damaged_uploads(&keys::get_log_state_key(log)) {
         end = find_confirmed_end(store, log, state.stored_end..end, &entry_sizes).await?;
     }
-    while !try_seal_entry(runtime, store, log, end).await? {
-        runtime.mark_coverage("log_entry_preceded_seal");
-        end = end.add_entries(1);
+    let seal_primary = async {
+        let mut end = end;
+        while !try_seal_entry(runtime, store, log, end).await? {
+            runtime.mark_coverage("log_entry_preceded_seal");
+            end = end.add_entries(1);
+        }
+        Ok(end)
+    };
+    let Some(secondary) = SecondaryObjects::new(store, log).filter(|_| state.replication.is_none())
+    else {
+        return seal_primary.await;
+    };
+    if !is_secondary_required(store, state) {
+        // The usual takeover has no further round trip. Otherwise these seals are replaced.
+        let (end, is_used) = future::try_join(seal_primary, read_secondary_use(store, log)).await?;
+        if !is_used {
+            return Ok(end);
+        }
     }
-    Ok(end)
+    Box::pin(seal_both_shards(runtime, &secondary, state, &entry_sizes, end)).await
 }
 
 /// Returns the `stored_end` that replaces that of a lost state. A gap below it may be the result of trimming,

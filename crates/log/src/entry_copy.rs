@@ -4,12 +4,69 @@
 //! entry belongs to the log if either key has it, and a log ends where both keys have a seal. See
 //! `models/entry-copies.pml`.
 
+use bytes::Bytes;
 use futures::future::try_join;
 use snapdisk_format::log::{EntryMetadata, SEAL_LENGTH, encode_seal, verify_entry};
 use snapdisk_format::{DecodeError, EntryNumber, LogId, keys};
 use snapdisk_records::ObjectError;
 use snapdisk_runtime::Runtime;
 use snapdisk_store::{Object, PutOutcome, Store};
+
+use crate::lease::Fenced;
+use crate::retried_writes::retry_write;
+
+/// Returns the keys of entry `number` and of its copy.
+pub(crate) fn get_primary_keys(log: LogId, number: EntryNumber) -> [String; 2] {
+    let key = keys::get_log_entry_key(log, number);
+    let copy_key = keys::get_copy_key(&key);
+    [key, copy_key]
+}
+
+/// Stores the `bytes` of an entry under both keys, unless one has a seal.
+pub(crate) async fn upload_pair(
+    runtime: &Runtime,
+    store: &Store,
+    [key, copy_key]: &[String; 2],
+    bytes: &Bytes,
+) -> Result<(), Fenced> {
+    let upload_copy = upload_object(runtime, store, copy_key, bytes);
+    try_join(upload_object(runtime, store, key, bytes), upload_copy).await.map(drop)
+}
+
+async fn upload_object(
+    runtime: &Runtime,
+    store: &Store,
+    key: &str,
+    bytes: &Bytes,
+) -> Result<(), Fenced> {
+    let validate = |stored: &[u8]| verify_seal(key, stored);
+    let create = || store.compare_and_swap_validated(key, None, bytes.clone(), validate);
+    match retry_write(runtime, create).await {
+        PutOutcome::Applied(_) => Ok(()),
+        PutOutcome::Superseded(_) => {
+            tracing::warn!(key, "another server has sealed this server's log");
+            runtime.mark_coverage("fenced_by_seal");
+            Err(Fenced)
+        }
+    }
+}
+
+/// Returns the object under `key`, which is a new seal unless the key existed. Another server's seal has
+/// the same bytes, and counts as this one.
+pub(crate) async fn create_seal(
+    store: &Store,
+    key: &str,
+    validate: impl Fn(&[u8]) -> Result<(), DecodeError>,
+) -> Result<Object, ObjectError> {
+    loop {
+        let bytes = encode_seal(key);
+        match store.compare_and_swap_validated(key, None, bytes.clone(), &validate).await? {
+            PutOutcome::Applied(etag) => return Ok(Object { bytes, etag }),
+            PutOutcome::Superseded(Some(object)) => return Ok(object),
+            PutOutcome::Superseded(None) => {}
+        }
+    }
+}
 
 /// Tries to end the log at `number`. Returns `false` if that entry exists, which may be because
 /// this call has restored it.
@@ -19,18 +76,9 @@ pub(crate) async fn try_seal_entry(
     log: LogId,
     number: EntryNumber,
 ) -> Result<bool, ObjectError> {
-    let key = keys::get_log_entry_key(log, number);
-    let copy_key = keys::get_copy_key(&key);
+    let [key, copy_key] = get_primary_keys(log, number);
     let validate = |bytes: &[u8]| verify_entry(log, number, bytes).map(drop);
-    // Another server's seal has the same bytes, and counts as this one.
-    let create_seal = async |key: &str| loop {
-        let bytes = encode_seal(key);
-        match store.compare_and_swap_validated(key, None, bytes.clone(), validate).await? {
-            PutOutcome::Applied(etag) => break Ok::<_, ObjectError>(Object { bytes, etag }),
-            PutOutcome::Superseded(Some(object)) => break Ok(object),
-            PutOutcome::Superseded(None) => {}
-        }
-    };
+    let create_seal = |key| create_seal(store, key, validate);
     loop {
         let (entry, copy) = try_join(create_seal(&key), create_seal(&copy_key)).await?;
         let is_replaced = match (is_seal(&entry.bytes), is_seal(&copy.bytes)) {
@@ -57,8 +105,7 @@ pub(crate) async fn restore_entry(
     log: LogId,
     number: EntryNumber,
 ) -> Result<Option<EntryMetadata>, ObjectError> {
-    let key = keys::get_log_entry_key(log, number);
-    let copy_key = keys::get_copy_key(&key);
+    let [key, copy_key] = get_primary_keys(log, number);
     let decode = |bytes: &[u8]| match is_seal(bytes) {
         true => Ok(None),
         false => verify_entry(log, number, bytes).map(Some),
@@ -92,7 +139,7 @@ pub(crate) async fn has_seal(
     }
 }
 
-pub(crate) fn verify_seal(key: &str, bytes: &[u8]) -> Result<(), DecodeError> {
+fn verify_seal(key: &str, bytes: &[u8]) -> Result<(), DecodeError> {
     match bytes == encode_seal(key) {
         true => Ok(()),
         false => Err(DecodeError::Malformed("it is neither this entry nor a seal".to_owned())),
@@ -100,6 +147,6 @@ pub(crate) fn verify_seal(key: &str, bytes: &[u8]) -> Result<(), DecodeError> {
 }
 
 /// The length identifies a seal even if its bytes are damaged, as it does in a listing.
-fn is_seal(bytes: &[u8]) -> bool {
+pub(crate) fn is_seal(bytes: &[u8]) -> bool {
     bytes.len() as u64 == SEAL_LENGTH
 }

@@ -17,6 +17,7 @@ use crate::lease::{Fenced, Lease};
 use crate::ownership::Ownership;
 use crate::progress::{LogPositions, Progress};
 use crate::recent_entries::RecentEntries;
+use crate::secondary::SecondaryShard;
 use crate::set_copy::SetCopy;
 use crate::trim_holds::TrimHolds;
 
@@ -32,6 +33,9 @@ pub struct Log {
     pub(crate) ownership: Ownership,
     /// Shared by both logs of an incarnation.
     pub(crate) set_copy: Arc<SetCopy<ReplicaSet>>,
+    pub(crate) secondary: Option<Arc<SecondaryShard>>,
+    /// The [`snapdisk_format::log::LogState::uses_secondary_shard`] that the renewals store.
+    pub(crate) secondary_use: SetCopy<bool>,
     has_evicted_records: Watch<bool>,
     /// The log's shard is down, and other shards work.
     pub is_unavailable: Watch<bool>,
@@ -62,12 +66,14 @@ impl Log {
         ownership: Ownership,
     ) -> Self {
         Self {
+            secondary: SecondaryShard::new(&store, id, &config).map(Arc::new),
             runtime,
             store,
             config,
             id,
             ownership,
             set_copy: Arc::default(),
+            secondary_use: SetCopy::default(),
             has_evicted_records: Watch::default(),
             is_unavailable: Watch::default(),
             is_backlog_paced: AtomicBool::new(true),
@@ -177,6 +183,11 @@ impl Log {
     /// Returns the first entry that is not stored.
     pub fn get_stored_end(&self) -> EntryNumber {
         EntryNumber(self.stored_entry_count.load(Ordering::Acquire))
+    }
+
+    /// Returns the first unacknowledged entry, if the secondary shard has advanced that beyond `stored_end`.
+    pub(crate) fn find_acknowledged_end(&self, stored_end: EntryNumber) -> Option<EntryNumber> {
+        self.secondary.as_ref()?.state.lock().find_acknowledged_end(stored_end)
     }
 
     /// Returns the total size of the entries that have been stored, including trimmed ones.

@@ -4,6 +4,7 @@ mod cleanup;
 mod closing;
 mod config;
 mod entry_copy;
+pub mod events;
 pub mod fence;
 mod handle;
 mod interface;
@@ -19,9 +20,11 @@ mod reclamation;
 mod record_collector;
 pub mod recovery;
 mod renewal;
+mod repetition;
 pub mod replay;
 pub mod replication;
 mod retried_writes;
+mod secondary;
 mod set_copy;
 mod start;
 mod state;
@@ -52,6 +55,7 @@ pub mod takeover {
         SealingAttempt, close_log, close_own_log, get_lease_wait, revoke_log, start_sealing,
     };
     pub use crate::reclamation::{collect_log, find_dependents, reclaim_log};
+    pub use crate::secondary::objects::collect_secondary_entries;
     pub use crate::state::read_log_state;
 }
 

@@ -179,6 +179,8 @@ async fn rebuild_log_state(
             trimmed_ranges: Vec::new(),
             retained_entries: Vec::new(),
             stored_end: EntryNumber(0),
+            acknowledged_end: None,
+            uses_secondary_shard: false,
             index_interval: 1,
             remaining_lease_milliseconds: 0,
             lease_milliseconds: MAX_LEASE_DURATION.as_millis() as u64,

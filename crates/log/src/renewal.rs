@@ -41,6 +41,7 @@ async fn send_renewals(
     let (runtime, lease) = (&log.runtime, log.get_lease());
     let store_check = &log.ownership.store_check;
     let peer_set = &log.ownership.peer_check.named_set;
+    let secondary_use = &log.secondary_use;
     let interval = log.config.lease_duration / RENEWALS_PER_LEASE;
     let mut sent_at = runtime.now();
     loop {
@@ -49,6 +50,7 @@ async fn send_renewals(
             () = runtime.sleep_until(sent_at + interval) => {}
             () = log.set_copy.wait_for_request() => {}
             () = peer_set.wait_for_request() => {}
+            () = secondary_use.wait_for_request() => {}
         }
         let current = confirmed_state.lock().clone();
         let next = preparation.get_next_state(runtime, &current).await;
@@ -57,6 +59,8 @@ async fn send_renewals(
         };
         next.replica_set_copy = log.set_copy.get_requested_set();
         next.peer_set = peer_set.get_requested_set();
+        let requested_use = secondary_use.get_requested_set();
+        next.uses_secondary_shard = requested_use == Some(true);
         next.is_overloaded |= log.store.has_congested_shard();
         sent_at = runtime.now();
         let round = store_check.rounds.start_round();
@@ -89,6 +93,7 @@ async fn send_renewals(
         store_check.rounds.confirm_round(round);
         log.set_copy.mark_stored(next.replica_set_copy);
         peer_set.mark_stored(next.peer_set);
+        secondary_use.mark_stored(requested_use);
     }
 }
 
@@ -107,6 +112,7 @@ pub(crate) fn create_next_state(log: &Log, current: &LogState) -> Option<LogStat
         trimmed_ranges: current.trimmed_ranges.clone(),
         retained_entries: retained_entries.into_iter().collect(),
         stored_end,
+        acknowledged_end: log.find_acknowledged_end(stored_end),
         summaries: log.recent_entries.lock().list_summaries(),
         volumes: sources.iter().map(|&(volume, _)| volume).collect(),
         replication: current.replication.clone(),

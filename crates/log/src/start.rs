@@ -15,6 +15,7 @@ use crate::interface::EntrySink;
 use crate::lease::Lease;
 use crate::ownership::{Ownership, StoreCheck};
 use crate::renewal::{delete_trimmed_entries, renew_lease};
+use crate::repetition::manage_secondary;
 use crate::writer::write_entries;
 
 /// Creates a log. Its tasks write entries, renew the lease and trim, until the lease is fenced.
@@ -40,6 +41,8 @@ pub async fn start_log(
             log.runtime.spawn(delete_trimmed_entries(log.clone(), confirmed_state)),
             log.runtime.spawn(write_entries(log.clone(), log.store.clone(), log.clone(), sink)),
         ];
+        let _secondary_task =
+            log.secondary.clone().map(|it| log.runtime.spawn(manage_secondary(log.clone(), it)));
         log.get_lease().wait_until_fenced().await;
         drop(guard);
     });
@@ -55,6 +58,8 @@ pub(crate) fn create_initial_state(runtime: &Runtime, config: &LogConfig) -> Log
         trimmed_ranges: Vec::new(),
         retained_entries: Vec::new(),
         stored_end: EntryNumber::default(),
+        acknowledged_end: None,
+        uses_secondary_shard: false,
         index_interval: config.index_interval,
         remaining_lease_milliseconds: 0,
         lease_milliseconds: config.lease_duration.as_nanos().div_ceil(1_000_000) as u64,

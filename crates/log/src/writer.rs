@@ -3,21 +3,20 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use snapdisk_format::block::ObjectBuilder;
 use snapdisk_format::log::{BatchRecord, EntryMetadata};
 use snapdisk_format::{EntryNumber, ObjectId, RecordNumber, keys};
 use snapdisk_runtime::{Instant, Stage};
-use snapdisk_store::{PutOutcome, Store};
+use snapdisk_store::Store;
 
-use crate::entry_copy::verify_seal;
+use crate::entry_copy::{get_primary_keys, upload_pair};
 use crate::handle::{Log, SourcedBatch};
 use crate::interface::{BatchContent, EntrySink};
 use crate::lease::Fenced;
 use crate::pacer::Pacer;
-use crate::retried_writes::retry_write;
+use crate::repetition::{SentEntry, get_max_upload_count, repeat_late_upload};
 
 /// Decides which batches each entry has, and when it is due.
 pub(crate) trait EntryQueue: Send + Sync {
@@ -103,7 +102,7 @@ pub(crate) async fn write_entries(
     let mut upload_bytes = 0;
     loop {
         let has_capacity =
-            uploads.len() < log.config.max_entries_in_flight && upload_bytes < max_upload_bytes;
+            uploads.len() < get_max_upload_count(&log) && upload_bytes < max_upload_bytes;
         let next_number = writer.next_number;
         let entry = tokio::select! {
             biased;
@@ -132,26 +131,18 @@ pub(crate) async fn write_entries(
     }
 }
 
-async fn upload_entry(log: &Log, store: &Store, entry: Entry) -> Result<Entry, Fenced> {
-    let key = keys::get_log_entry_key(log.get_id(), entry.number);
-    let copy_key = keys::get_copy_key(&key);
-    let upload_copy = upload_object(log, store, &copy_key, &entry.bytes);
-    let uploads = try_join(upload_object(log, store, &key, &entry.bytes), upload_copy);
-    log.runtime.measure_stage(Stage::EntryUpload, uploads).await?;
-    Ok(entry)
-}
-
-async fn upload_object(log: &Log, store: &Store, key: &str, bytes: &Bytes) -> Result<(), Fenced> {
-    let validate = |stored: &[u8]| verify_seal(key, stored);
-    let create = || store.compare_and_swap_validated(key, None, bytes.clone(), validate);
-    match retry_write(&log.runtime, create).await {
-        PutOutcome::Applied(_) => Ok(()),
-        PutOutcome::Superseded(_) => {
-            tracing::warn!(key, "another server has sealed this server's log");
-            log.runtime.mark_coverage("fenced_by_seal");
-            Err(Fenced)
+async fn upload_entry(log: &Arc<Log>, store: &Store, entry: Entry) -> Result<Entry, Fenced> {
+    let keys = get_primary_keys(log.get_id(), entry.number);
+    let upload = upload_pair(&log.runtime, store, &keys, &entry.bytes);
+    let upload = log.runtime.measure_stage(Stage::EntryUpload, upload);
+    match &log.secondary {
+        Some(secondary) => {
+            let (number, end, bytes) = (entry.number, entry.end, entry.bytes.clone());
+            repeat_late_upload(log, secondary, SentEntry { number, end, bytes }, upload).await?
         }
+        None => upload.await?,
     }
+    Ok(entry)
 }
 
 impl<Q: EntryQueue> Writer<'_, Q> {
@@ -224,6 +215,7 @@ impl<Q: EntryQueue> Writer<'_, Q> {
         let metadata = EntryMetadata {
             stored_end,
             summaries,
+            acknowledged_end: log.find_acknowledged_end(stored_end),
             batches: records,
             index: if has_index { std::mem::take(&mut self.unindexed) } else { Vec::new() },
         };

@@ -61,6 +61,8 @@ async fn write_closed_log(store: &Store) {
         trimmed_ranges: Vec::new(),
         retained_entries: Vec::new(),
         stored_end: EntryNumber(ENTRY_COUNT),
+        acknowledged_end: None,
+        uses_secondary_shard: false,
         index_interval: INDEX_INTERVAL,
         remaining_lease_milliseconds: 0,
         lease_milliseconds: 1500,

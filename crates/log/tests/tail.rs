@@ -133,6 +133,8 @@ fn run_test(stored_count: u64, test: impl AsyncFnOnce(Fixture)) {
             trimmed_ranges: Vec::new(),
             retained_entries: Vec::new(),
             stored_end: EntryNumber(0),
+            acknowledged_end: None,
+            uses_secondary_shard: false,
             index_interval: 32,
             remaining_lease_milliseconds: 0,
             lease_milliseconds: 1500,

@@ -14,7 +14,7 @@ const HEDGE_COST: u32 = 5;
 const MAX_CREDITS: u32 = 20 * HEDGE_COST;
 
 /// Recent latencies of one kind of request.
-pub(crate) struct LatencyTracker {
+pub struct LatencyTracker {
     samples: [VecDeque<Duration>; SIZE_CLASS_COUNT],
     credits: u32,
 }
@@ -26,7 +26,7 @@ impl Default for LatencyTracker {
 }
 
 impl LatencyTracker {
-    pub(crate) fn record_latency(&mut self, size_bytes: u64, latency: Duration) {
+    pub fn record_latency(&mut self, size_bytes: u64, latency: Duration) {
         let samples = &mut self.samples[get_size_class(size_bytes)];
         if samples.len() == SAMPLE_COUNT {
             samples.pop_front();
@@ -36,7 +36,7 @@ impl LatencyTracker {
     }
 
     /// Returns the upper quartile plus a margin. The tail itself must not raise the estimate.
-    pub(crate) fn get_hedge_delay(&self, size_bytes: u64) -> Duration {
+    pub fn get_hedge_delay(&self, size_bytes: u64) -> Duration {
         let mut samples = Vec::from(self.samples[get_size_class(size_bytes)].clone());
         if samples.is_empty() {
             return INITIAL_DELAY;

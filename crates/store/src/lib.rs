@@ -26,6 +26,7 @@ pub use self::backend::{
 pub use counting::{CountingStore, RequestCounts};
 pub use date_observer::{DateObserver, MAX_DATE_LAG};
 pub use health::Outage;
+pub use hedging::LatencyTracker;
 pub use listing::{CompleteListing, UnverifiedListing};
 pub use pacing::{PacingPolicy, UploadPacer};
 pub use progress::TransferProgress;

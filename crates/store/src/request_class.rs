@@ -1,7 +1,7 @@
 //! The kinds of requests, each with its own latency estimate and default priority.
 
 use snapdisk_format::ObjectId;
-use snapdisk_format::keys::{get_original_key, parse_object_key};
+use snapdisk_format::keys::parse_object_or_copy_key;
 
 use crate::Operation;
 use crate::scheduler::Priority;
@@ -34,7 +34,7 @@ impl RequestClass {
     ];
 
     pub(crate) fn classify_put(key: &str) -> Self {
-        match parse_object_key(get_original_key(key)) {
+        match parse_object_or_copy_key(key) {
             Some(ObjectId::LogEntry { .. }) => Self::LogEntryWrite,
             Some(ObjectId::Segment(_)) => Self::SegmentWrite,
             None if key.starts_with("logs/") => Self::LogStateWrite,
@@ -43,7 +43,7 @@ impl RequestClass {
     }
 
     pub(crate) fn classify_get(key: &str, is_background_thread: bool) -> Self {
-        match parse_object_key(get_original_key(key)) {
+        match parse_object_or_copy_key(key) {
             Some(_) if is_background_thread => Self::BackgroundDataRead,
             Some(_) => Self::DataRead,
             None => Self::MetadataRead,

@@ -17,7 +17,7 @@ use snapdisk_log::{
 };
 use snapdisk_runtime::Runtime;
 use snapdisk_sim_runtime::Simulation;
-use snapdisk_store::{Store, StoreConfig};
+use snapdisk_store::{Shard, Store, StoreBackend, StoreConfig, open_backend};
 
 pub const LATENCY: Duration = Duration::from_millis(50);
 pub const EPOCH: Epoch = Epoch(1);
@@ -30,6 +30,7 @@ pub const CONFIG: LogConfig = LogConfig {
     index_interval: 4,
     cleanup_interval: Duration::from_secs(10),
     is_compression_enabled: false,
+    is_secondary_shard_enabled: true,
 };
 
 pub struct Fixture {
@@ -39,23 +40,56 @@ pub struct Fixture {
     pub log: Arc<Log>,
     /// The entries that the sink has received.
     pub accepted_entries: Arc<Mutex<Vec<EntryNumber>>>,
-    objects: Arc<MemoryStore>,
-    faults: Arc<FaultyStore>,
+    /// The log's own store, which has the latency and the faults of `shards`.
+    pub log_store: Store,
+    /// The first has the log.
+    pub shards: Vec<TestShard>,
+}
+
+pub struct TestShard {
+    pub objects: Arc<MemoryStore>,
+    pub faults: Arc<FaultyStore>,
 }
 
 pub fn run_test(test: impl AsyncFnOnce(Fixture)) {
+    run_with_shards(1, test);
+}
+
+pub fn run_sharded_test(test: impl AsyncFnOnce(Fixture)) {
+    run_with_shards(2, test);
+}
+
+fn run_with_shards(shard_count: usize, test: impl AsyncFnOnce(Fixture)) {
     Simulation::run(1, async |simulation| {
         let runtime = simulation.get_runtime();
-        let objects = Arc::new(MemoryStore::new());
-        let store = Store::new(runtime.clone(), objects.clone(), StoreConfig::default());
-        let fault_config = FaultConfig::with_latency(LATENCY);
-        let faults = Arc::new(FaultyStore::new(runtime.clone(), objects.clone(), fault_config));
-        let log_store = Store::new(runtime.clone(), faults.clone(), StoreConfig::default());
+        let create_shard = |_| {
+            let (objects, config) =
+                (Arc::new(MemoryStore::new()), FaultConfig::with_latency(LATENCY));
+            TestShard {
+                faults: Arc::new(FaultyStore::new(runtime.clone(), objects.clone(), config)),
+                objects,
+            }
+        };
+        let shards = Vec::from_iter((0..shard_count).map(create_shard));
+        let store = open_store(&runtime, shards.iter().map(|it| it.objects.clone() as _)).await;
+        let log_store = open_store(&runtime, shards.iter().map(|it| it.faults.clone() as _)).await;
         let accepted_entries = Arc::<Mutex<_>>::default();
         let sink = Box::new(Sink(accepted_entries.clone()));
-        let log = start_log(runtime.clone(), log_store, CONFIG, 0, sink).await.unwrap();
-        test(Fixture { runtime, store, log, accepted_entries, objects, faults }).await;
+        let log = start_log(runtime.clone(), log_store.clone(), CONFIG, 0, sink).await.unwrap();
+        test(Fixture { runtime, store, log, accepted_entries, log_store, shards }).await;
     });
+}
+
+async fn open_store(
+    runtime: &Runtime,
+    backends: impl Iterator<Item = Arc<dyn StoreBackend>>,
+) -> Store {
+    let create_shard = |(index, backend)| Shard { name: format!("shard-{index}"), backend };
+    let backend = match &Vec::from_iter(backends.enumerate().map(create_shard))[..] {
+        [shard] => shard.backend.clone(),
+        shards => open_backend(runtime, shards.to_vec(), None).await.unwrap(),
+    };
+    Store::new(runtime.clone(), backend, StoreConfig::default())
 }
 
 impl Fixture {
@@ -75,17 +109,21 @@ impl Fixture {
     pub fn block_entry(&self, number: EntryNumber) {
         let key_substring = keys::get_log_entry_key(self.log.get_id(), number);
         let config = FaultConfig::with_latency(LATENCY);
-        self.faults.set_config(FaultConfig { key_substring, error_probability: 1.0, ..config });
+        self.shards[0].faults.set_config(FaultConfig {
+            key_substring,
+            error_probability: 1.0,
+            ..config
+        });
     }
 
     /// Ends the faults, and waits for the retries of the failed requests.
     pub async fn unblock_entry(&self) {
-        self.faults.set_config(FaultConfig::with_latency(LATENCY));
+        self.shards[0].faults.set_config(FaultConfig::with_latency(LATENCY));
         self.runtime.sleep(Duration::from_secs(5)).await;
     }
 
     pub fn count_entries(&self) -> usize {
-        self.objects.list_objects(&keys::get_log_entry_prefix(self.log.get_id())).len()
+        self.shards[0].objects.list_objects(&keys::get_log_entry_prefix(self.log.get_id())).len()
     }
 }
 
@@ -150,6 +188,10 @@ impl Source {
             self.log.enqueue_source(Arc::<Self>::downgrade(self));
         }
         blocks
+    }
+
+    pub fn get_submitted_sequence(&self) -> u64 {
+        self.state.lock().submitted.0
     }
 
     /// Returns the last acknowledged and the last stored write.

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod fixture;
+mod secondary;
 
 use std::sync::Arc;
 

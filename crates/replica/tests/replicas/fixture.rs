@@ -139,6 +139,8 @@ impl Fixture {
             trimmed_ranges: Vec::new(),
             retained_entries: Vec::new(),
             stored_end: EntryNumber(0),
+            acknowledged_end: None,
+            uses_secondary_shard: false,
             index_interval: 1,
             remaining_lease_milliseconds: 0,
             lease_milliseconds: 1,

@@ -31,6 +31,7 @@ const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 static EVENT_COUNTERS: &[&[&EventCounter]] = &[
     snapdisk_blockmap::events::COUNTERS,
     snapdisk_cluster::events::COUNTERS,
+    snapdisk_log::events::COUNTERS,
     snapdisk_maintenance::events::COUNTERS,
     snapdisk_records::events::COUNTERS,
     snapdisk_replica::events::COUNTERS,

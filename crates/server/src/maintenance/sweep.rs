@@ -9,13 +9,15 @@ use snapdisk_api::Problem;
 use snapdisk_cluster::Node;
 use snapdisk_format::catalog::{Pin, VOLUMES_PREFIX, get_volume_prefix, parse_volume_id};
 use snapdisk_format::keys::{
-    ENTRY_COPIES_PREFIX, LOGS_PREFIX, get_manifest_key, get_original_key, parse_object_key,
+    ENTRY_COPIES_PREFIX, LOGS_PREFIX, get_manifest_key, parse_object_or_copy_key,
 };
 use snapdisk_format::log::SEAL_LENGTH;
 use snapdisk_format::manifest::VolumeState;
 use snapdisk_format::{LogId, ObjectId, VolumeId};
 use snapdisk_log::rebuild::{read_or_rebuild_log_state, read_set_record};
-use snapdisk_log::takeover::{CloseError, close_log, close_replicated_log, collect_log};
+use snapdisk_log::takeover::{
+    CloseError, close_log, close_replicated_log, collect_log, collect_secondary_entries,
+};
 use snapdisk_records::{ObjectError, read_manifest};
 use snapdisk_store::{ListedObject, Store};
 
@@ -33,7 +35,7 @@ pub(super) fn find_volumes(objects: &[ListedObject]) -> BTreeSet<VolumeId> {
 
 /// Returns the logs that have an entry or its copy. Every closed log keeps its seal, which does not count.
 pub(super) fn find_logs(objects: &[ListedObject]) -> BTreeSet<LogId> {
-    let get_log = |key: &str| match parse_object_key(get_original_key(key))? {
+    let get_log = |key: &str| match parse_object_or_copy_key(key)? {
         ObjectId::LogEntry { log, .. } => Some(log),
         ObjectId::Segment(_) => None,
     };
@@ -103,9 +105,10 @@ pub(super) async fn sweep_log(node: &Node, log: LogId) -> Result<(), CloseError>
         result => result?,
     };
     if state.is_rebuilt {
-        close_replicated_log(runtime, store, node, log, state).await?;
+        close_replicated_log(runtime, store, node, log, state.clone()).await?;
     }
-    Ok(collect_log(runtime, store, log).await?)
+    collect_log(runtime, store, log).await?;
+    Ok(collect_secondary_entries(store, log, &state).await?)
 }
 
 /// Returns the logs that could not be collected.

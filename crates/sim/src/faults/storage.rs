@@ -13,6 +13,8 @@ use crate::store::RequestFilter;
 
 /// After this time, a server whose log is on a failed shard starts to move its volumes.
 const SHARD_OUTAGE_DETECTION_TIME: Duration = Duration::from_secs(4);
+/// Stalls that precede an outage activate the secondary shards of the logs on that shard.
+const SHARD_STALL_DURATION: Duration = Duration::from_secs(4);
 
 /// The requests at which faults are aimed. The most consequential ones are listed twice.
 pub(super) const PROTOCOL_STEPS: [RequestFilter; 16] = [
@@ -77,6 +79,14 @@ impl FaultInjector {
         let (nodes, index) = (self.pick_one_or_all_nodes(0.6), self.random.draw_index(shard_count));
         let config = self.draw_outage(FaultConfig::default());
         let names: Vec<_> = nodes.iter().map(|node| &node.name).collect();
+        if self.random.draw_bool(0.5) {
+            let stalls = FaultConfig { tail_probability: 0.5, ..FaultConfig::default() };
+            self.record_fault("fault_shard_stalls", (&names, index));
+            nodes
+                .iter()
+                .for_each(|node| node.shards.set_faults(runtime, index, Some(stalls.clone())));
+            self.run_until_stopped(SHARD_STALL_DURATION, std::future::pending::<()>()).await;
+        }
         self.record_fault("fault_shard_outage", (&names, index, &config));
         nodes.iter().for_each(|node| node.shards.set_faults(runtime, index, Some(config.clone())));
         self.run_until_stopped(SHARD_OUTAGE_DETECTION_TIME, std::future::pending::<()>()).await;

@@ -198,6 +198,8 @@ impl MonitoredStore {
             if let Some(volume) = parse_volume_id(key) {
                 *key == keys::get_manifest_key(volume)
                     && state.manifests[&volume].manifest.state == VolumeState::Tombstone
+            } else if keys::parse_secondary_key(key).is_some() {
+                *size_bytes == SEAL_LENGTH
             } else if let Some(ObjectId::LogEntry { log, number }) =
                 keys::parse_object_key(keys::get_original_key(key))
             {
@@ -253,9 +255,12 @@ impl MonitoredStore {
                 let size_bytes = self.get_object_size(ObjectId::LogEntry { log, number });
                 // Only a corrupt copy may show that the entry has existed. The replay reports that.
                 let copy_key = keys::get_copy_key(&keys::get_log_entry_key(log, number));
+                let is_copy = |key: &String| {
+                    *key == copy_key || keys::parse_secondary_key(key) == Some((log, number))
+                };
                 if number < end
                     && size_bytes == Some(SEAL_LENGTH)
-                    && self.state.lock().damaged_keys.contains(&copy_key)
+                    && self.state.lock().damaged_keys.iter().any(is_copy)
                 {
                     continue;
                 }
@@ -266,6 +271,19 @@ impl MonitoredStore {
             }
         }
         self.state.lock().replace_log_state(log, log_state);
+    }
+
+    fn check_secondary_deletion(&self, log: LogId, number: EntryNumber) {
+        let size_bytes = self.get_object_size(ObjectId::LogEntry { log, number });
+        let state = self.state.lock();
+        let is_proven = |it: &LogState| it.is_closed() || it.is_rebuilt || number < it.stored_end;
+        let is_obsolete = size_bytes.is_some_and(|size| size != SEAL_LENGTH)
+            || is_proven(&state.log_states[&log])
+            || state.was_trimmed_before_revert(log, number);
+        assert!(
+            is_obsolete,
+            "DELETE of entry {number} of log {log}, which only its secondary shard has"
+        );
     }
 
     fn count_early_acquisition(&self, new: &Manifest) {
@@ -424,6 +442,9 @@ impl StoreBackend for MonitoredStore {
             assert!(!is_manifest_key(key) && parse_log_state_key(key).is_none(), "DELETE of {key}");
             if let Some(object) = keys::parse_object_key(keys::get_original_key(key)) {
                 self.state.lock().check_deletion(object);
+            }
+            if let Some((log, number)) = keys::parse_secondary_key(key) {
+                self.check_secondary_deletion(log, number);
             }
         }
         self.memory.delete(keys).await

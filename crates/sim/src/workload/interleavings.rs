@@ -10,6 +10,7 @@ mod moves;
 mod pauses;
 mod peer_sets;
 mod rebuilt_logs;
+mod secondary_shard;
 mod shutdown;
 mod single_writer;
 mod snapshot_holds;
@@ -102,6 +103,8 @@ pub enum Interleaving {
     MoveWithoutPuts,
     StaleOwner,
     DisabledWriteCache,
+    SecondaryShard,
+    LostSecondaryEntry,
 }
 
 impl Interleaving {
@@ -183,6 +186,13 @@ impl Workload {
         if !matches!(rounds.last(), Some(Interleaving::LostReplayedEntry)) {
             rounds.push(self.random.pick_item(&Interleaving::FINAL));
         }
+        if self.cluster.config.shard_count > 1 {
+            if self.random.draw_bool(0.25) {
+                rounds.pop();
+                rounds.push(Interleaving::LostSecondaryEntry);
+            }
+            rounds.insert(0, Interleaving::SecondaryShard);
+        }
         rounds
     }
 
@@ -242,6 +252,8 @@ impl Workload {
             Interleaving::MoveWithoutPuts => round.move_without_puts().await,
             Interleaving::StaleOwner => round.run_stale_owner_round().await,
             Interleaving::DisabledWriteCache => round.write_with_disabled_cache().await,
+            Interleaving::SecondaryShard => round.replace_owner_with_secondary_entries().await,
+            Interleaving::LostSecondaryEntry => round.lose_secondary_entry().await,
             Interleaving::LateRenewal => round.delay_last_renewal().await,
             Interleaving::CollectionBeforePin => round.collect_before_pin().await,
             Interleaving::EffectDuringRefusal => round.apply_request_during_refusal().await,

@@ -140,6 +140,8 @@ pub(in crate::workload) fn create_first_version(state: &LogState) -> LogState {
         trimmed_ranges: Vec::new(),
         retained_entries: Vec::new(),
         stored_end: Default::default(),
+        acknowledged_end: None,
+        uses_secondary_shard: false,
         summaries: Vec::new(),
         volumes: Vec::new(),
         replication: state.replication.as_ref().map(|it| Replication::new(it.incarnation)),
