@@ -10,4 +10,10 @@
 | Forks that were moved at about its start | 3 or 4 of 12 did, all of which had just reached such a server |
 | Volumes that are no forks | They left after about 3.7 s |
 
-**Not tried.** A release with a spill needs only the volume's own shard, so an evacuation could use one when its checkpoint times out.
+**Test.** `fork_leaves_the_shard_that_has_its_source_and_its_log` is an expected failure. Volumes without a source leave the same server in time.
+
+**Not built: a release with a spill.** A spill needs only the volume's own shard, and the [target's CAS](pause-of-a-move.md) could carry one. Three things stand in the way:
+
+- A manifest with a spill needs an owner, so the source could not store the release itself if its offer failed. It would have to withdraw the offer with another CAS, and serve again.
+- A periodic checkpoint may already wait for the same page, with the manifest's lock.
+- The fork would still stall on the target, at its first read or partial write of an inherited block that no cache has.

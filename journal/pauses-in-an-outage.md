@@ -42,6 +42,6 @@ a whole-store outage stalled 3 or 4 of 12 `replicated` volumes in four runs, and
 | Resume after a timeout, and have the next owner replay the old one's log | That log is still open, so the next owner would have to fence a healthy server, for all of its volumes. |
 | Name the successor in the manifest first, and hand over by a message between the two | This would close the window. But then either of two logs can hold the last writes, so each takeover, edit and collection of such a volume needs both servers' answer or fence, and the successor serves a root that no manifest protects. It is a second ownership protocol. |
 
-None was built. `commits_continue_if_an_outage_follows_the_release_of_a_move` remains an expected failure.
+None was built then. [The first one](pause-of-a-move.md) has since shortened the window to two round trips. `commits_continue_if_an_outage_follows_the_release_of_a_move` remains an expected failure.
 
 **Tests.** `cluster/pauses.rs`, the simulator's round `move_without_puts`, and the mutations of pauses in `shard-outage.toml`.

@@ -136,6 +136,7 @@ impl ClusterParts {
         handlers.register_handler(&PeerStreams::new(&node, &identity));
         handlers.register_handler(&placer);
         handlers.register_handler(&mover);
+        handlers.register_handler(&mover.recent_moves);
         handlers.register_handler(&drainer);
         Self {
             administration: Administration::new(

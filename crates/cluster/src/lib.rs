@@ -51,6 +51,8 @@ pub use peer_sets::{FenceLog, JoinPeerSet, PeerHeartbeat};
 pub use peers::Peers;
 pub use placement::drain::Drain;
 pub use placement::moves::{ImportHistory, MoveVolume, Mover};
+pub use placement::offered_volume::AcquireOfferedVolume;
+pub use placement::recent_moves::FindMoveTarget;
 pub use placement::store_path::ProbeStore;
 pub use placement::warm_up::{ListCachedPieces, PrepareAcquisition, ReadCachedPieces, WarmVolume};
 pub use placement::{AcquireVolume, Placement, Placer, VolumeLocation};

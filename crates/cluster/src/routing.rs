@@ -53,6 +53,8 @@ struct RouteState {
     if_ownerless: IfOwnerless,
     /// Saves the first attempt a read.
     manifest: Option<Versioned<Manifest>>,
+    /// Only the first attempt relies on a hint from the volume's last move.
+    is_first_attempt: bool,
     /// Watches the owner that failed an attempt. Holding the watch keeps its takeover going.
     suspect: Option<LogWatch>,
     closed_log: Option<Arc<ClosedLog>>,
@@ -186,6 +188,7 @@ impl VolumeRouter {
             id,
             if_ownerless,
             manifest,
+            is_first_attempt: true,
             suspect: None,
             closed_log: None,
             release: None,
@@ -244,6 +247,7 @@ impl VolumeRouter {
         state: &mut RouteState,
     ) -> Result<Routed<VolumeLocation>, OwnerError> {
         let known_manifest = state.manifest.take();
+        let is_first_attempt = std::mem::take(&mut state.is_first_attempt);
         let engine = self.node.get_engine().await;
         if let Some(volume) = engine.get_volume(state.id) {
             return Ok(Routed::Done(VolumeLocation::Local(volume)));
@@ -251,7 +255,10 @@ impl VolumeRouter {
         let has_moved = self.mover.wait_for_move(state.id).await;
         let manifest = match known_manifest {
             Some(manifest) if !has_moved => manifest,
-            _ => read_manifest(&self.node.store, state.id).await?,
+            _ => match self.mover.recent_moves.find_owner(state.id).filter(|_| is_first_attempt) {
+                Some(owner) => return Ok(Routed::Done(VolumeLocation::Remote(owner))),
+                None => read_manifest(&self.node.store, state.id).await?,
+            },
         };
         let owner_log = manifest.owner.as_ref().map(|owner| owner.log);
         let closed_log = state.closed_log.clone().filter(|log| Some(log.id) == owner_log);

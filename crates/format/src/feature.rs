@@ -10,6 +10,8 @@ pub enum Feature {
     Backups,
     /// The source of a move checks its target until the release.
     MoveTargetChecks,
+    /// The target of a move stores the release with its acquisition, and forwarders ask the source for it.
+    DirectMoves,
     /// A forced deletion asks each server to repair the damaged manifest of a volume that it owns.
     OwnerRepair,
     /// Every collector keeps a snapshot that has a hold, so its gateway needs no lease.
@@ -91,6 +93,7 @@ impl Feature {
         match self {
             Self::Backups => 4,
             Self::MoveTargetChecks | Self::OwnerRepair => 5,
+            Self::DirectMoves => 5,
             Self::SnapshotHolds => 4,
             Self::ColocatedNames => 4,
             Self::ChildEntries | Self::MaintenanceRecords | Self::ChangeReports => 4,

@@ -56,7 +56,7 @@ pub struct Manifest {
     /// As of the last commit by an owner.
     #[serde(default, skip_serializing_if = "is_default")]
     pub io_totals: IoTotals,
-    /// Grows by one with each compare-and-swap.
+    /// Grows by one with each compare-and-swap, or by two if that is a release and an acquisition.
     pub version: u64,
     /// Random, so that the bodies of two writers never have the same ETag.
     pub commit_id: u64,

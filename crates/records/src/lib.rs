@@ -21,7 +21,9 @@ pub use repair::{RecordDamage, find_record_damage};
 pub use requests::{
     RequestArchive, archive_manifest_requests, bind_request_targets, may_be_archived,
 };
-pub use rollback::{VersionUpdate, advance_version_record, repair_version_record};
+pub use rollback::{
+    VersionUpdate, advance_version_record, plan_version_update, repair_version_record,
+};
 pub use snapshot_copy::{
     attempt_snapshot_copy, have_equal_snapshots, read_snapshot_source, save_snapshot_copy,
 };

@@ -71,6 +71,12 @@ impl VersionUpdate {
     }
 }
 
+/// For a `manifest` that another server has stored or replaced, without a read of its version record.
+pub fn plan_version_update(manifest: &Manifest) -> VersionUpdate {
+    let key = get_manifest_key(manifest.id);
+    VersionBound::default().plan_update::<Manifest>(&key, manifest.get_tracked_version())
+}
+
 /// Completes the commit of the stored `manifest`, whose writer may have crashed before it updated the
 /// version record. Creates no record, since the volume may have been deleted.
 pub async fn advance_version_record(store: &Store, manifest: &Manifest) -> Result<(), StoreError> {

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use snapdisk_cluster::{
-    AcquireVolume, Cluster, ConfirmOwnership, DetachVolume, Drain, FenceLog, FindOpenConnections,
-    GetStatus, ImportHistory, JoinPeerSet, ListCachedPieces, MoveVolume, PeerHeartbeat, Ping,
-    PrepareAcquisition, ProbeStore, ReadCachedPieces, ReadExtent, RepairOwnedManifest,
-    ReportClosedLog, RequestHandlers, VoteOnEviction, VoteOnExit, WarmVolume,
+    AcquireOfferedVolume, AcquireVolume, Cluster, ConfirmOwnership, DetachVolume, Drain, FenceLog,
+    FindMoveTarget, FindOpenConnections, GetStatus, ImportHistory, JoinPeerSet, ListCachedPieces,
+    MoveVolume, PeerHeartbeat, Ping, PrepareAcquisition, ProbeStore, ReadCachedPieces, ReadExtent,
+    RepairOwnedManifest, ReportClosedLog, RequestHandlers, VoteOnEviction, VoteOnExit, WarmVolume,
 };
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_protocol::encode_message;
@@ -100,11 +100,13 @@ macro_rules! define_requests {
 
 define_requests! {
     server {
+        AcquireOfferedVolume,
         AcquireVolume,
         ConfirmConnection => forwarded_clients,
         CreateAttachedFork => volumes,
         Drain,
         FenceLog,
+        FindMoveTarget,
         FindOpenConnections,
         GetCredentialName => forwarded_clients,
         GetIoTotals => usage_reporter,

@@ -189,7 +189,7 @@ impl Acquirer {
                 .as_ref()
                 .is_none_or(|owner| self.closed_logs.get_lease_expiry(owner.log).is_some())
         };
-        let (manifest, first_content) = match known {
+        let (mut replaced, first_content) = match known {
             // A refusal must rest on a fresh read; a stale manifest merely loses the CAS.
             Some(KnownManifest::Recent(known))
                 if known.state == VolumeState::Ready && is_unowned(&known) =>
@@ -201,7 +201,7 @@ impl Acquirer {
         };
         let is_new = first_content.is_some();
         let (manifest, loss_age_origin, log, batches, update) =
-            self.advance_epoch(manifest, first_content).await?;
+            self.advance_epoch(&mut replaced, first_content).await?;
         let volume = Volume::open(
             self.context.clone(),
             log,
@@ -211,6 +211,7 @@ impl Acquirer {
             batches,
             self.context.start_version_update(update),
         )?;
+        volume.record_replaced_commit(replaced.commit_id);
         if !is_new {
             volume.start_warm_up();
         }
@@ -266,10 +267,11 @@ impl Acquirer {
     }
 
     /// Returns the stored manifest, the time from which its last write loss ages, the log that it
-    /// names, the batches that follow its root, and the update of its version record.
+    /// names, the batches that follow its root, and the update of its version record. `current`
+    /// becomes the manifest that it has replaced.
     async fn advance_epoch(
         &self,
-        mut current: Versioned<Manifest>,
+        current: &mut Versioned<Manifest>,
         mut first_content: Option<Manifest>,
     ) -> Result<
         (Versioned<Manifest>, Instant, Arc<Log>, Vec<BatchRecord>, VersionUpdate),
@@ -322,7 +324,7 @@ impl Acquirer {
                 Ok(Replay::Damaged(error)) | Err(error) => {
                     // The logs of a replaced manifest may have been reclaimed.
                     let failed_version = current.version;
-                    current = read_manifest(store, current.id).await?;
+                    *current = read_manifest(store, current.id).await?;
                     if current.version == failed_version {
                         return Err(error.into());
                     }
@@ -334,7 +336,7 @@ impl Acquirer {
                 Durability::Store => self.logs.store_log.clone(),
                 Durability::Replicated => self.logs.open_replicated_log().await?,
             };
-            self.replace_mark(&current, &mut next).await?;
+            self.replace_mark(current, &mut next).await?;
             if runtime.now() < lease_expiry {
                 runtime.mark_coverage("acquisition_awaited_lease");
                 runtime.sleep_until(lease_expiry).await;
@@ -342,11 +344,11 @@ impl Acquirer {
             // After the creation of the log's state, so that any takeover finds that state.
             lease.wait_until_held().await?;
             let sent_at = runtime.now();
-            let (outcome, update) = begin_manifest_swap(runtime, store, &current, next).await?;
+            let (outcome, update) = begin_manifest_swap(runtime, store, current, next).await?;
             match outcome {
                 SwapOutcome::Applied(manifest) => {
                     // An owner has failed before the PUT, but only the PUT ends an attachment.
-                    let loss_age_origin = if manifest.ends_attachment(&current) {
+                    let loss_age_origin = if manifest.ends_attachment(current) {
                         runtime.now()
                     } else if manifest.token != current.token
                         && current
@@ -358,7 +360,7 @@ impl Acquirer {
                     };
                     return Ok((manifest, loss_age_origin, log, batches, update));
                 }
-                SwapOutcome::Superseded(manifest) => current = manifest,
+                SwapOutcome::Superseded(manifest) => *current = manifest,
             }
             runtime.mark_coverage("volume_acquisition_superseded");
         }

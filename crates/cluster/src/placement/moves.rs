@@ -1,7 +1,8 @@
 //! Planned moves: warm the target, release the volume, and have the target acquire it.
 //!
-//! Between the last two steps the volume is ownerless. The old owner holds its connections and
-//! callers back until the target has it, so that none of them acquires it first.
+//! The last two steps are one CAS of the target. If that fails, the old owner stores the release, and
+//! the volume is ownerless. It then holds its connections and callers back until the target has the
+//! volume, so that none of them acquires it first.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -16,9 +17,10 @@ use snapdisk_api::{ApiError, ErrorCode, RequestId};
 use snapdisk_catalog::{Edit, UserEdit, check_not_refused, is_request_applied};
 use snapdisk_format::manifest::{Durability, Incarnation, Manifest};
 use snapdisk_format::{Feature, VolumeId};
+use snapdisk_records::Versioned;
 use snapdisk_runtime::{Instant, Watch};
 use snapdisk_volume::edit_owned_volume;
-use snapdisk_volume::volume::{ReleaseKind, Volume, VolumeError};
+use snapdisk_volume::volume::{OfferRecipient, ReleaseKind, ReleaseOffer, Volume, VolumeError};
 
 use crate::connections::HistorySummary;
 use crate::error::OwnerError;
@@ -29,6 +31,8 @@ use crate::node::{Node, Phase};
 use crate::peers::Peers;
 use crate::placement::AcquireVolume;
 use crate::placement::load_sampling::{LoadSampler, Targets};
+use crate::placement::offered_volume::AcquireOfferedVolume;
+use crate::placement::recent_moves::{FindMoveTarget, RecentMoves};
 use crate::placement::warm_up::{PrepareAcquisition, WarmVolume};
 use crate::probes::ConfirmOwnership;
 use crate::request::{ServerRequest, VolumeRequest};
@@ -37,6 +41,16 @@ use crate::request::{ServerRequest, VolumeRequest};
 const TARGET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A release needs an answer of its target that is at most this old. An unused replica set lasts twice as long.
 const MAX_TARGET_CHECK_AGE: Duration = Duration::from_secs(5);
+/// A forwarder waits this long for a move's source to name the new owner, and then reads the manifest.
+const MOVE_TARGET_QUERY_TIMEOUT: Duration = Duration::from_millis(20);
+
+/// The target's answer to the offer of a release.
+enum OfferStatus {
+    /// The offer was not sent, or has failed.
+    NotAccepted,
+    Unanswered,
+    Accepted,
+}
 
 /// Returns the name of the new owner.
 #[derive(Clone, Serialize, Deserialize)]
@@ -120,6 +134,7 @@ pub struct Mover {
     sampler: Arc<LoadSampler>,
     /// The volumes that this server is handing over to another one.
     moving_volumes: Watch<BTreeSet<VolumeId>>,
+    pub(crate) recent_moves: Arc<RecentMoves>,
 }
 
 impl Mover {
@@ -137,6 +152,7 @@ impl Mover {
             failure_detector: failure_detector.clone(),
             sampler: sampler.clone(),
             moving_volumes: Watch::default(),
+            recent_moves: RecentMoves::new(node.runtime.clone()),
         })
     }
 
@@ -153,6 +169,37 @@ impl Mover {
         let is_moving = self.is_moving(id);
         self.moving_volumes.wait_until(|volumes| !volumes.contains(&id)).await;
         is_moving
+    }
+
+    /// Returns the new owner of a volume that this server is moving or has just moved, without a proof.
+    pub async fn find_move_target(&self, id: VolumeId) -> Option<Incarnation> {
+        if self.node.get_latest_engine().get_volume(id).is_some() {
+            return None;
+        }
+        self.wait_for_move(id).await;
+        self.recent_moves.find_owner(id)
+    }
+
+    /// Asks `source`, which has released the volume, for the owner that this server's routing tries first.
+    pub async fn query_move_target(&self, source: &Incarnation, id: VolumeId) {
+        let Node { runtime, store, .. } = &*self.node;
+        if !store.is_feature_active(Feature::DirectMoves)
+            || self.node.get_latest_engine().get_volume(id).is_some()
+        {
+            return;
+        }
+        let query = self.peers.send_server_request(source, FindMoveTarget(id));
+        match runtime.timeout(MOVE_TARGET_QUERY_TIMEOUT, query).await {
+            Ok(Ok(Some(owner))) => self.record_new_owner(id, &owner),
+            _ => self.recent_moves.remove_owner(id),
+        }
+    }
+
+    fn record_new_owner(&self, id: VolumeId, owner: &Incarnation) {
+        match self.node.is_self(owner) {
+            true => self.recent_moves.remove_owner(id),
+            false => self.recent_moves.record_owner(id, owner.clone()),
+        }
     }
 
     /// Returns the new owner. The release also commits `edit`. Cancellation does not stop a move that
@@ -219,6 +266,7 @@ impl Mover {
         let (id, checked_at) = (volume.get_id(), self.node.runtime.now());
         let moving_volumes = &self.moving_volumes;
         moving_volumes.wait_for(|volumes| volumes.insert(id).then_some(())).await;
+        self.recent_moves.remove_owner(id);
         let (sender, receiver) = oneshot::channel();
         let (mover, volume, target) = (self.clone(), volume.clone(), target.clone());
         self.node.runtime.spawn_detached(async move {
@@ -248,35 +296,82 @@ impl Mover {
             }
             Ok(edit.as_ref().map(|edit| edit.apply(&runtime, manifest)).transpose()?)
         };
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        let timeout = self.node.config.handover_timeout;
+        let is_direct =
+            self.node.store.is_feature_active(Feature::DirectMoves) && !self.node.is_self(target);
+        let recipient = is_direct.then_some(OfferRecipient { sender, timeout });
+        let mut offer_status = OfferStatus::NotAccepted;
         tokio::select! {
             biased;
-            result = volume.release(ReleaseKind::Always, apply) => result??,
+            result = volume.release_with_offer(ReleaseKind::Always, recipient, apply) => result??,
             never = Box::pin(checks) => match never {},
+            never = Box::pin(self.send_offer(receiver, target, &mut offer_status)) => match never {},
         };
         let manifest = volume.get_manifest();
-        let mut request = AcquireVolume::new(&manifest);
-        request.history = self.node.connections.export_history(manifest.id, manifest.epoch);
-        let load = self.node.load_meter.get_volume_measurement(manifest.id).load;
-        request.load = VolumeLoad { previous_owner: Some(self.node.name.clone()), ..load };
+        let request = self.create_acquisition(&manifest);
         self.node.load_meter.set_volume_load(manifest.id, None);
         // This server acquires the volume again if the target fails.
         if let Some(summary) = request.history.clone() {
             self.node.connections.import_history(manifest.id, summary);
         }
         let (history, released_at) = (request.history.clone(), self.node.runtime.now());
-        let acquisition = self.peers.send_server_request(target, request);
-        let result =
-            self.node.runtime.timeout(self.node.config.handover_timeout, acquisition).await;
-        if let Some(mut history) = history.filter(|_| !matches!(result, Ok(Ok(_)))) {
+        let result = match offer_status {
+            OfferStatus::Accepted => Ok(target.clone()),
+            OfferStatus::Unanswered if manifest.owner.is_none() => Err(OwnerError::Retry(format!(
+                "server {} has not acquired the volume within {timeout:?}",
+                target.name
+            ))),
+            _ => {
+                let acquisition = self.peers.send_server_request(target, request);
+                let result = self.node.runtime.timeout(timeout, acquisition).await;
+                (result.map_err(OwnerError::create_retry))
+                    .and_then(|result| result.map_err(OwnerError::create_retry))
+            }
+        };
+        if let Some(mut history) = history.filter(|_| result.is_err()) {
             history.add_age(self.node.runtime.now() - released_at);
             Box::pin(self.preserve_history(&manifest, history)).await;
         }
-        let owner = result.map_err(OwnerError::create_retry)?.map_err(OwnerError::create_retry)?;
+        let owner = result?;
+        self.record_new_owner(manifest.id, &owner);
         if !self.node.is_self(target) {
             self.node.runtime.record_event(&crate::events::VOLUME_MOVED);
             tracing::info!(volume = manifest.name, owner = owner.name, "moved a volume");
         }
         Ok(owner)
+    }
+
+    /// No write may follow the released `manifest`.
+    fn create_acquisition(&self, manifest: &Versioned<Manifest>) -> AcquireVolume {
+        let mut request = AcquireVolume::new(manifest);
+        request.history = self.node.connections.export_history(manifest.id, manifest.epoch);
+        let load = self.node.load_meter.get_volume_measurement(manifest.id).load;
+        request.load = VolumeLoad { previous_owner: Some(self.node.name.clone()), ..load };
+        request
+    }
+
+    /// Passes the offer from `receiver` on to `target`, and keeps `status` current.
+    async fn send_offer(
+        &self,
+        receiver: tokio::sync::oneshot::Receiver<ReleaseOffer>,
+        target: &Incarnation,
+        status: &mut OfferStatus,
+    ) -> Infallible {
+        if let Ok(offer) = receiver.await {
+            let acquisition = self.create_acquisition(&offer.manifest);
+            let source = self.node.get_latest_engine().get_incarnation().clone();
+            *status = OfferStatus::Unanswered;
+            let request = AcquireOfferedVolume { acquisition, source };
+            *status = match self.peers.send_server_request(target, request).await {
+                Ok(true) => {
+                    offer.confirm_acquisition();
+                    OfferStatus::Accepted
+                }
+                _ => OfferStatus::NotAccepted,
+            };
+        }
+        std::future::pending().await
     }
 
     /// Follows a release without a target.

@@ -48,10 +48,8 @@ impl ServerRequest for WarmVolume {
         let (mut sender, receiver) = futures::channel::oneshot::channel();
         node.runtime.spawn_detached(async move {
             let (node, root) = (&task_node, &manifest.root);
-            let copy = manifest.owner.as_ref().map(|it| copy_cache(node, &peers, it, root));
-            let copy = node.runtime.timeout(COPY_TIMEOUT, OptionFuture::from(copy));
-            if let Ok(Some(Err(error))) = copy.await {
-                tracing::debug!(%error, volume = manifest.name, "cannot copy the owner's cache");
+            if let Some(owner) = &manifest.owner {
+                copy_owner_cache(node, &peers, owner, root).await;
             }
             let origin = manifest.origin.map(|origin| origin.volume);
             let reader = VolumeReader::new(node.object_cache.clone(), manifest.id, origin);
@@ -93,6 +91,14 @@ impl ServerRequest for PrepareAcquisition {
             return Err(ApiError::new(ErrorCode::Unavailable, message));
         }
         Ok(())
+    }
+}
+
+/// Copies the pieces of `root` that `owner` has cached and this server lacks.
+pub(super) async fn copy_owner_cache(node: &Node, peers: &Peers, owner: &Incarnation, root: &Root) {
+    let copy = node.runtime.timeout(COPY_TIMEOUT, copy_cache(node, peers, owner, root));
+    if let Ok(Err(error)) = copy.await {
+        tracing::debug!(%error, owner = owner.name, "cannot copy the owner's cache");
     }
 }
 

@@ -149,6 +149,9 @@ impl<'a> Dispatcher<'a> {
                 .values_mut()
                 .filter(|pending| pending.request.command != Command::Write)
                 .for_each(|pending| pending.slot.set_guard(()));
+            if let (Backend::Remote(link), false) = (&backend, is_link_outdated()) {
+                Box::pin(link.query_move_target()).await;
+            }
             // If the owner stays, the old link keeps the volume in use until the new one is open.
             let old_link = is_link_outdated().then_some(backend);
             if let Some(Backend::Remote(link)) = &old_link

@@ -248,6 +248,11 @@ impl RemoteBackend {
         self.client.wait_until_closed().now_or_never().is_some()
     }
 
+    /// Follows the volume's release, and saves the search for its next owner a read of the manifest.
+    pub async fn query_move_target(&self) {
+        self.context.cluster.mover.query_move_target(&self.owner, self.volume).await;
+    }
+
     pub async fn wait_until_lost(&self) -> ConnectionError {
         let loss = self.context.cluster.failure_detector.wait_until_lost(&self.owner).await;
         self.context.runtime.mark_coverage("silent_link_closed");

@@ -313,6 +313,8 @@ impl GatewayService {
         };
         tokio::select! {
             biased;
+            // The gateway's `Open` confirms it.
+            Some(owner) = cluster.mover.find_move_target(volume) => Ok(VolumeLocation::Remote(owner)),
             result = cluster.router.locate_volume(volume, Placement::LightlyLoaded) => result,
             Some(location) = confirm_without_lease => Ok(location),
             never = vote => never,

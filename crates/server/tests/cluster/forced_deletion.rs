@@ -77,15 +77,19 @@ fn forced_deletion_does_not_wait_for_a_release_that_the_damage_blocks() {
             cluster
                 .wait_until(async || !cluster.objects.list_objects(&segment_prefix).is_empty())
                 .await;
-            cluster.nodes[1].set_store_faults(FaultConfig {
+            let faults = FaultConfig {
                 key_substring: key.clone(),
                 operations: vec![Operation::Put],
                 is_unavailable: true,
                 ..FaultConfig::default()
-            });
+            };
+            // The source and the target can each store the release.
+            cluster.nodes[1..].iter().for_each(|node| node.set_store_faults(faults.clone()));
             cluster.sleep(0.5).await;
             cluster.store.delete(&[key]).await.unwrap();
-            cluster.nodes[1].set_store_faults(FaultConfig::default());
+            cluster.nodes[1..]
+                .iter()
+                .for_each(|node| node.set_store_faults(FaultConfig::default()));
             cluster.delete_volume("v0", true).await.unwrap();
         };
         futures::join!(transfer, delete).0.unwrap_err();

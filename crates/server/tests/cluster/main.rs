@@ -14,6 +14,7 @@ mod damaged_logs;
 mod damaged_manifests;
 mod damaged_restore;
 mod dead_attachments;
+mod direct_moves;
 mod early_takeover;
 mod etags;
 mod exit_proofs;

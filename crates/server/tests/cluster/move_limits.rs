@@ -8,6 +8,7 @@ use snapdisk_emulator::FaultConfig;
 use snapdisk_server::{Server, ServerConfig};
 use snapdisk_store::Operation;
 
+use crate::format::activation;
 use crate::gateway::start_loads;
 use crate::harness::*;
 
@@ -271,27 +272,58 @@ fn writers_of_disjoint_blocks_survive_concurrent_moves() {
     }
 }
 
+/// Starts two writers of `v0` on server 0. Their writes pause for over 2 s in a move to server 1.
+async fn start_writers_before_slow_move(cluster: &Cluster, export_name: &str) -> Vec<Load> {
+    cluster.move_volume("v0", 0, 0).await;
+    let mut loads = Vec::new();
+    for first_block in [0, Load::BLOCK_COUNT] {
+        let client = cluster.connect(0, export_name).await;
+        loads.push(Load::start(&cluster.runtime, client, first_block));
+    }
+    cluster.sleep(2.0).await;
+    for node in &cluster.nodes[..2] {
+        node.set_store_faults(FaultConfig {
+            operations: vec![Operation::Put],
+            key_substring: "manifest".into(),
+            tail_probability: 1.0,
+            tail_delay: snapdisk_emulator::DelayRange::from_millis(1700, 1700),
+            ..FaultConfig::default()
+        });
+    }
+    loads
+}
+
 #[test]
-fn new_connection_takes_no_volume_of_concurrent_writers_from_the_target_of_a_move() {
+fn concurrent_writers_survive_new_connections_during_a_slow_direct_move() {
     run_cluster(3, async |cluster| {
         let export_name = get_write_back_name(&cluster.create_volume("v0").await);
-        cluster.move_volume("v0", 0, 0).await;
-        let mut loads = Vec::new();
-        for first_block in [0, Load::BLOCK_COUNT] {
-            let client = cluster.connect(0, &export_name).await;
-            loads.push(Load::start(&cluster.runtime, client, first_block));
+        let loads = start_writers_before_slow_move(cluster, &export_name).await;
+        let connect = async |index| {
+            cluster.sleep(0.8 * f64::from(index)).await;
+            cluster.connect(2, &export_name).await
+        };
+        futures::join!(cluster.move_volume("v0", 0, 1), join_all((0..12).map(connect)));
+        assert_eq!(cluster.get_event_count("release_stored_by_next_owner"), 1);
+        for load in loads {
+            load.finish().await;
         }
-        cluster.sleep(2.0).await;
-        // The release and the acquisition pause the writes for over 2 s.
-        for node in &cluster.nodes[..2] {
-            node.set_store_faults(FaultConfig {
-                operations: vec![Operation::Put],
-                key_substring: "manifest".into(),
-                tail_probability: 1.0,
-                tail_delay: snapdisk_emulator::DelayRange::from_millis(1700, 1700),
-                ..FaultConfig::default()
-            });
-        }
+    });
+}
+
+/// Under format version 4, each move stores its release.
+#[test]
+fn new_connection_takes_no_volume_of_concurrent_writers_from_the_target_of_a_move() {
+    let keep_old_server = |config: &mut ServerConfig| {
+        config.cluster.eviction_timeout = Duration::from_secs(3600);
+    };
+    run_configured_cluster(0, keep_old_server, async |cluster| {
+        activation::upload_layout(cluster, 4).await;
+        let _old_server = activation::add_old_member(cluster, &cluster.runtime, 4, 4).await;
+        cluster.nodes = join_all((0..3).map(|index| cluster.start_node(index))).await;
+        cluster.sleep(3.0).await;
+        activation::create_volume(cluster, "v0").await;
+        let export_name = get_write_back_name(&cluster.read_manifest("v0").await);
+        let loads = start_writers_before_slow_move(cluster, &export_name).await;
         let connect_after_release = async {
             cluster.wait_until(async || cluster.read_manifest("v0").await.owner.is_none()).await;
             cluster.sleep(0.8).await;

@@ -19,6 +19,21 @@ pub struct ManifestRecord {
     pub loss_age: LossAge,
 }
 
+/// Returns the manifest between `old` and `new`, if the target of a move has stored it only with its acquisition.
+pub fn find_unstored_release(old: &Manifest, new: &Manifest) -> Option<Manifest> {
+    let is_move = new.version == old.version + 2
+        && new.epoch.0 == old.epoch.0 + 1
+        && old.owner.as_ref().zip(new.owner.as_ref()).is_some_and(|(old, new)| old != new)
+        && new.replay.is_empty()
+        && new.spill.is_none();
+    is_move.then(|| Manifest {
+        version: old.version + 1,
+        epoch: old.epoch,
+        owner: None,
+        ..new.clone()
+    })
+}
+
 /// The current metadata objects, decoded.
 #[derive(Clone, Default)]
 pub struct StoreState {
@@ -64,6 +79,10 @@ impl StoreState {
             let is_damaged = self.damaged_keys.contains(&keys::get_manifest_key(new.id));
             check(is_damaged, "rewrites or discards an undamaged manifest");
             return;
+        }
+        if let Some(released) = find_unstored_release(old, new) {
+            self.check_manifest_change(old, &released);
+            return self.check_manifest_change(&released, new);
         }
         check(new.version == old.version + 1, "does not follow the stored version");
         check(new.epoch >= old.epoch, "lowers the epoch");

@@ -30,7 +30,7 @@ use snapdisk_store::{
     StoreConfig,
 };
 
-use super::invariants::{ManifestRecord, StoreState};
+use super::invariants::{ManifestRecord, StoreState, find_unstored_release};
 use super::loss_age::LossAge;
 use crate::server_settings::check_retention;
 
@@ -288,7 +288,9 @@ impl MonitoredStore {
 
     fn count_early_acquisition(&self, new: &Manifest) {
         let old = self.state.lock().manifests.get(&new.id).map(|record| record.manifest.clone());
-        let old_owner = old.filter(|old| new.epoch > old.epoch).and_then(|old| old.owner);
+        let is_takeover =
+            |old: &Manifest| new.epoch > old.epoch && find_unstored_release(old, new).is_none();
+        let old_owner = old.filter(is_takeover).and_then(|old| old.owner);
         if old_owner.is_some_and(|it| new.owner.as_ref() != Some(&it) && self.has_lease(it.log)) {
             self.simulation.get_runtime().mark_coverage("volume_taken_from_lease_holder");
         }
@@ -354,7 +356,12 @@ impl MonitoredStore {
             check_retention(schedule, &old.manifest, &manifest);
         }
         let loss_age = state.manifests.get(&manifest.id).map_or_else(LossAge::default, |old| {
-            old.loss_age.compute_next(&old.manifest, &manifest, self.find_owner_time(&manifest))
+            let owner_time = self.find_owner_time(&manifest);
+            match find_unstored_release(&old.manifest, &manifest) {
+                Some(released) => (old.loss_age.compute_next(&old.manifest, &released, None))
+                    .compute_next(&released, &manifest, owner_time),
+                None => old.loss_age.compute_next(&old.manifest, &manifest, owner_time),
+            }
         });
         state.replace_manifest(ManifestRecord { manifest, segments, live_segments, loss_age });
     }

@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 
 use super::checkpoint_upload::CheckpointPlan;
 use super::state::{FrozenWrites, State};
-use super::{Reply, Volume, VolumeError};
+use super::{OfferRecipient, Reply, Volume, VolumeError};
 use crate::checkpoint_scheduler::CheckpointClass;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,6 +97,16 @@ impl Volume {
         kind: ReleaseKind,
         edit: impl Fn(&mut Manifest) -> Result<T, E> + Send + Sync + 'static,
     ) -> Result<Result<T, E>, VolumeError> {
+        self.release_with_offer(kind, None, edit).await
+    }
+
+    /// Like [`Self::release`]. The CAS is first offered to `recipient`, unless `kind` skips the checkpoint.
+    pub async fn release_with_offer<T: Send + 'static, E: Send + 'static>(
+        &self,
+        kind: ReleaseKind,
+        recipient: Option<OfferRecipient>,
+        edit: impl Fn(&mut Manifest) -> Result<T, E> + Send + Sync + 'static,
+    ) -> Result<Result<T, E>, VolumeError> {
         let edit = move |manifest: &mut Manifest| {
             let output = edit(manifest)?;
             if kind != ReleaseKind::Discard || manifest.state != VolumeState::Ready {
@@ -141,7 +151,10 @@ impl Volume {
                 if !volume.probe_manifest(check, 0).await? {
                     volume.repair_manifest().await?;
                 }
-                volume.checkpoint_exclusively(check, edit).await
+                *volume.0.release_offer.recipient.lock() = recipient;
+                let result = volume.checkpoint_exclusively(check, edit).await;
+                volume.0.release_offer.recipient.lock().take();
+                result
             }
         })
         .await

@@ -19,6 +19,7 @@ mod pause;
 mod pipeline;
 mod read;
 mod registry;
+mod release_offer;
 mod repair;
 mod replies;
 mod session;
@@ -48,6 +49,8 @@ use self::commit_times::CommitTimes;
 pub use self::error::VolumeError;
 pub use self::handover::HandoverCondition;
 pub(crate) use self::registry::VolumeRegistry;
+use self::release_offer::ReleaseOfferState;
+pub use self::release_offer::{OfferRecipient, ReleaseOffer};
 pub use self::replies::Reply;
 pub use self::session::{GatewayProgress, Session, SessionKind};
 pub use self::state::GatewayAbsence;
@@ -85,6 +88,7 @@ struct Shared {
     snapshot_copies: parking_lot::Mutex<Vec<snapdisk_runtime::Task<()>>>,
     /// Sessions wait for it, since an undetected rollback of the acquisition would lose their writes.
     acquired_version: PendingVersion,
+    release_offer: ReleaseOfferState,
 }
 
 #[derive(Clone, Debug)]
@@ -152,6 +156,7 @@ impl Volume {
             snapshot_hold: Arc::default(),
             snapshot_copies: Default::default(),
             acquired_version,
+            release_offer: Default::default(),
         });
         shared.log.add_source(id, Arc::<Shared>::downgrade(&shared));
         let volume = Self(shared);

@@ -31,8 +31,7 @@ impl Volume {
         let context = &self.0.context;
         let key = &get_manifest_key(self.0.id);
         let swap = || async {
-            let (outcome, update) = match commit.begin_swap(&context.runtime, &context.store).await
-            {
+            let (outcome, update) = match Box::pin(self.offer_or_begin_swap(commit)).await {
                 // A release may have been applied, and then the damaged version is the next owner's.
                 Err(error) if error.is_damage() && next.owner.is_some() => {
                     let outcome = repair_owned_record(&self.0.log, key, next.clone()).await?;

@@ -2,7 +2,7 @@
 //!
 //! A fixture is never changed or written again: it stands for the buckets that its release wrote.
 
-mod activation;
+pub mod activation;
 pub mod bucket;
 mod content;
 mod conversion;
