@@ -30,7 +30,25 @@ lost, that is about 7,000 GETs in a second, and the shards' latency rises from 5
 Untried: one server reads a closed log and sends each successor its part. Fewer successors would also read less, but adjacent logs
 share theirs, which already get over 50 volumes each.
 
-**Test.** `busy_volumes_recover_from_the_loss_of_neighbours` is the expected failure in CI, at 3.6 to 3.9 s.
+## One reader for each log
+
+A trace of every store request in `busy_volumes_recover_from_the_loss_of_neighbours` showed why smaller reads had not helped: the shards were saturated by the number of requests, and most were not for
+entries. Each of a gateway's concurrent searches read the manifest and its version record again once the log had closed.
+
+One successor now reads the log, and sends each other one the records of its volume. A search whose owner was silent reuses the manifest that it has. The two were measured only together, in one seed:
+
+| From 1.5 to 2.75 s after the loss | Before | After |
+|---|---|---|
+| GETs of entries, including those of warm-ups | 4,250 | 2,541 |
+| GETs of manifests and version records | 8,099 | 5,274 |
+| Slowest store request, ms | 1,454 | 196 |
+| Longest commit of the whole event, ms | 3,955 | 2,824 |
+
+**Wrong guess.** At first, a plain connection's search reused its manifest too. If another server had the volume by then, this one read the log and lost a CAS, so a failover took 200 ms longer.
+
+**Cost.** A reader that hangs delays its log's takeover by 750 ms.
+
+**Test.** That test is now a regression test, with a margin of under 0.2 s.
 
 ## The tests of 150 servers at `bd374b6c`
 

@@ -50,6 +50,7 @@ pub use node::{Node, NodeEnvironment, Phase};
 pub use peer_sets::{FenceLog, JoinPeerSet, PeerHeartbeat};
 pub use peers::Peers;
 pub use placement::drain::Drain;
+pub use placement::log_reader::ReadLoggedWrites;
 pub use placement::moves::{ImportHistory, MoveVolume, Mover};
 pub use placement::offered_volume::AcquireOfferedVolume;
 pub use placement::recent_moves::FindMoveTarget;

@@ -53,6 +53,8 @@ struct RouteState {
     if_ownerless: IfOwnerless,
     /// Saves the first attempt a read.
     manifest: Option<Versioned<Manifest>>,
+    /// The manifest that named the remote owner of the current attempt.
+    routed_manifest: Option<Versioned<Manifest>>,
     /// Only the first attempt relies on a hint from the volume's last move.
     is_first_attempt: bool,
     /// Watches the owner that failed an attempt. Holding the watch keeps its takeover going.
@@ -188,6 +190,7 @@ impl VolumeRouter {
             id,
             if_ownerless,
             manifest,
+            routed_manifest: None,
             is_first_attempt: true,
             suspect: None,
             closed_log: None,
@@ -232,6 +235,10 @@ impl VolumeRouter {
             loss = self.failure_detector.wait_until_lost(&owner) => {
                 if let OwnerLoss::LogClosed { log, .. } = &loss {
                     state.closed_log = Some(log.clone());
+                    // The successor answers without a store request if it already has the volume. This
+                    // server would first read the log, only to lose the CAS with a stale manifest.
+                    let is_placed = state.if_ownerless == IfOwnerless::Acquire(Placement::LightlyLoaded);
+                    state.manifest = state.routed_manifest.take().filter(|_| is_placed);
                 }
                 return Err(OwnerError::create_retry(loss));
             }
@@ -247,6 +254,7 @@ impl VolumeRouter {
         state: &mut RouteState,
     ) -> Result<Routed<VolumeLocation>, OwnerError> {
         let known_manifest = state.manifest.take();
+        state.routed_manifest = None;
         let is_first_attempt = std::mem::take(&mut state.is_first_attempt);
         let engine = self.node.get_engine().await;
         if let Some(volume) = engine.get_volume(state.id) {
@@ -267,7 +275,11 @@ impl VolumeRouter {
             (Some(owner), _) if owner.log == engine.get_incarnation().log => {
                 self.placer.acquire_locally(state.id, Some(manifest)).await?
             }
-            (Some(owner), _) if closed_log.is_none() => VolumeLocation::Remote(owner.clone()),
+            (Some(owner), _) if closed_log.is_none() => {
+                let location = VolumeLocation::Remote(owner.clone());
+                state.routed_manifest = Some(manifest);
+                location
+            }
             (None, IfOwnerless::Report) => return Ok(Routed::Ownerless(Box::new(manifest))),
             (None, _) if self.is_handover_pending(state, &manifest) => {
                 return Err(OwnerError::Retry(format!("volume {} is being moved", state.id)));

@@ -12,6 +12,8 @@ pub enum Feature {
     MoveTargetChecks,
     /// The target of a move stores the release with its acquisition, and forwarders ask the source for it.
     DirectMoves,
+    /// The successors of a closed log get their volumes' records from the one that reads it.
+    SharedLogReads,
     /// A forced deletion asks each server to repair the damaged manifest of a volume that it owns.
     OwnerRepair,
     /// Every collector keeps a snapshot that has a hold, so its gateway needs no lease.
@@ -93,7 +95,7 @@ impl Feature {
         match self {
             Self::Backups => 4,
             Self::MoveTargetChecks | Self::OwnerRepair => 5,
-            Self::DirectMoves => 5,
+            Self::DirectMoves | Self::SharedLogReads => 5,
             Self::SnapshotHolds => 4,
             Self::ColocatedNames => 4,
             Self::ChildEntries | Self::MaintenanceRecords | Self::ChangeReports => 4,

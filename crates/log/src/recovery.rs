@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{BoxFuture, Shared, try_join};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use snapdisk_format::block::ObjectBuilder;
 use snapdisk_format::log::{
     EntryMetadata, EntrySummary, LogPhase, LogState, PackedBatchRecord, SEAL_LENGTH,
 };
@@ -61,8 +63,7 @@ impl ClosedLog {
         volume: VolumeId,
         epoch: Epoch,
     ) -> impl Iterator<Item = &PackedBatchRecord> {
-        let records = self.volumes.get(&volume).into_iter().flat_map(|volume| &volume.records);
-        records.map(|(_, record)| record).filter(move |record| record.epoch == epoch)
+        self.iterate_records(volume).filter(move |record| record.epoch == epoch)
     }
 
     /// Returns a write that the manifest of `volume` covered during the read of this log.
@@ -83,6 +84,29 @@ impl ClosedLog {
         let errors = self.iterate_damage().map(|damage| &damage.error);
         let errors = errors.chain(self.summarized_damage.iter().map(|(error, _)| error));
         errors.min_by_key(|error| !error.is_unproven_damage()).cloned()
+    }
+
+    /// Returns the records of `volume` after `covered_sequence` for [`ClosedLogCache::supply_records`], in
+    /// the encoding of an entry. Returns `None` if the log may have, or may have lost, any others.
+    pub fn encode_records(
+        &self,
+        log: LogId,
+        volume: VolumeId,
+        covered_sequence: WriteSequence,
+    ) -> Option<Bytes> {
+        let has_all_records = self.is_intact() && !self.is_lossy;
+        if !has_all_records || self.get_covered_sequence(volume) > covered_sequence {
+            return None;
+        }
+        let records = self.iterate_records(volume).filter(|it| it.last_sequence > covered_sequence);
+        let batches = records.map(|record| record.unpack_record(volume)).collect();
+        let builder = ObjectBuilder::new(get_supplied_entry(log), 0, false);
+        Some(EntryMetadata { batches, ..EntryMetadata::default() }.finish_entry(builder))
+    }
+
+    fn iterate_records(&self, volume: VolumeId) -> impl Iterator<Item = &PackedBatchRecord> {
+        let records = self.volumes.get(&volume).into_iter().flat_map(|volume| &volume.records);
+        records.map(|(_, record)| record)
     }
 
     /// Reports whether an operator has accepted the loss of the log's last records.
@@ -127,6 +151,19 @@ impl ClosedLog {
     }
 }
 
+/// The name under which [`ClosedLog::encode_records`] computes its checksum. No such entry is stored.
+fn get_supplied_entry(log: LogId) -> ObjectId {
+    ObjectId::LogEntry { log, number: EntryNumber::MAX }
+}
+
+/// One volume's part of an intact log that another server has read.
+pub struct SuppliedRecords {
+    log: LogId,
+    volume: VolumeId,
+    closed_log: Arc<ClosedLog>,
+    lease_expiry: Instant,
+}
+
 type SharedRead = Shared<BoxFuture<'static, Result<Arc<ClosedLog>, ObjectError>>>;
 
 /// Returns for how long after a read of the closed `state` its volumes must not change. Only a server
@@ -143,6 +180,7 @@ pub struct ClosedLogCache {
     runtime: Runtime,
     store: Store,
     reads: Arc<Mutex<BTreeMap<LogId, CachedLog>>>,
+    supplied_records: Mutex<Vec<Weak<SuppliedRecords>>>,
 }
 
 #[derive(Clone)]
@@ -154,7 +192,7 @@ struct CachedLog {
 
 impl ClosedLogCache {
     pub fn new(runtime: Runtime, store: Store) -> Self {
-        Self { runtime, store, reads: Arc::default() }
+        Self { runtime, store, reads: Arc::default(), supplied_records: Mutex::default() }
     }
 
     pub(crate) fn get_runtime(&self) -> &Runtime {
@@ -166,9 +204,56 @@ impl ClosedLogCache {
         self.start_read(log, Some(state)).lease_expiry.expect("the state was supplied")
     }
 
+    /// Like [`Self::prefetch`] for one volume, until the result is dropped. `bytes` is the result of
+    /// [`ClosedLog::encode_records`]. Returns `None` if it is malformed.
+    pub fn supply_records(
+        &self,
+        log: LogId,
+        state: &LogState,
+        volume: VolumeId,
+        covered_sequence: WriteSequence,
+        bytes: &[u8],
+    ) -> Option<Arc<SuppliedRecords>> {
+        let key = keys::get_object_key(get_supplied_entry(log));
+        let batches = EntryMetadata::decode_suffix(&key, bytes).ok()?.batches;
+        let mut closed_log = ClosedLog::default();
+        let records = closed_log.volumes.entry(volume).or_default();
+        records
+            .records
+            .extend(batches.iter().map(|it| (EntryNumber::MAX, PackedBatchRecord::new(it))));
+        records.covered_sequence = covered_sequence;
+        let lease_expiry = self.runtime.now() + get_acquisition_delay(&self.store, state);
+        let supplied =
+            Arc::new(SuppliedRecords { log, volume, closed_log: closed_log.into(), lease_expiry });
+        let mut all_supplied = self.supplied_records.lock();
+        all_supplied.retain(|other| other.strong_count() > 0);
+        all_supplied.push(Arc::downgrade(&supplied));
+        Some(supplied)
+    }
+
+    fn find_supplied_records(
+        &self,
+        is_match: impl Fn(&SuppliedRecords) -> bool,
+    ) -> Option<Arc<SuppliedRecords>> {
+        self.supplied_records.lock().iter().filter_map(Weak::upgrade).find(|it| is_match(it))
+    }
+
     /// Returns the result of a recent [`Self::prefetch`], which proves that `log` is closed.
     pub fn get_lease_expiry(&self, log: LogId) -> Option<Instant> {
-        self.reads.lock().get(&log)?.lease_expiry
+        let expiry = self.reads.lock().get(&log).and_then(|cached| cached.lease_expiry);
+        expiry.or_else(|| Some(self.find_supplied_records(|it| it.log == log)?.lease_expiry))
+    }
+
+    /// Like [`Self::read_log`], but the result may lack the records of other volumes.
+    pub(crate) async fn read_volume_records(
+        &self,
+        log: LogId,
+        volume: VolumeId,
+    ) -> Result<Arc<ClosedLog>, ObjectError> {
+        match self.find_supplied_records(|it| (it.log, it.volume) == (log, volume)) {
+            Some(supplied) => Ok(supplied.closed_log.clone()),
+            None => self.read_log(log).await,
+        }
     }
 
     pub async fn read_log(&self, log: LogId) -> Result<Arc<ClosedLog>, ObjectError> {

@@ -54,7 +54,7 @@ pub async fn read_replay(
         if known_end.is_some_and(|end| end <= sequence) {
             continue;
         }
-        let log = match closed_logs.read_log(source.log).await {
+        let log = match closed_logs.read_volume_records(source.log, volume).await {
             // An earlier acquisition has found the log closed, and its end shows any missing write.
             Err(error) if error.is_damage() && known_end.is_some() => {
                 let runtime = closed_logs.get_runtime();

@@ -8,7 +8,8 @@ use snapdisk_cluster::{
     AcquireOfferedVolume, AcquireVolume, Cluster, ConfirmOwnership, DetachVolume, Drain, FenceLog,
     FindMoveTarget, FindOpenConnections, GetStatus, ImportHistory, JoinPeerSet, ListCachedPieces,
     MoveVolume, PeerHeartbeat, Ping, PrepareAcquisition, ProbeStore, ReadCachedPieces, ReadExtent,
-    RepairOwnedManifest, ReportClosedLog, RequestHandlers, VoteOnEviction, VoteOnExit, WarmVolume,
+    ReadLoggedWrites, RepairOwnedManifest, ReportClosedLog, RequestHandlers, VoteOnEviction,
+    VoteOnExit, WarmVolume,
 };
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_protocol::encode_message;
@@ -126,6 +127,7 @@ define_requests! {
         RepairOwnedManifest,
         ReportChanges => change_reporter,
         ReadExtent,
+        ReadLoggedWrites,
         ReportClosedLog,
         RequestQuota => quota_coordinator,
         RunBackupTasks => backups,

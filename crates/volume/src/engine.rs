@@ -200,6 +200,10 @@ impl Engine {
         self.0.acquirer.closed_logs.prefetch(log, state);
     }
 
+    pub fn get_closed_logs(&self) -> &snapdisk_log::recovery::ClosedLogCache {
+        &self.0.acquirer.closed_logs
+    }
+
     /// Refuses further acquisitions, and waits for those that have started. Afterwards, the list of
     /// volumes only shrinks. The server must then exit.
     pub async fn stop_acquisitions(&self) {

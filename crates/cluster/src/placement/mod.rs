@@ -3,6 +3,7 @@
 pub(crate) mod balancing;
 pub(crate) mod drain;
 pub(crate) mod load_sampling;
+pub(crate) mod log_reader;
 pub(crate) mod log_relocation;
 pub(crate) mod moves;
 pub(crate) mod offered_volume;
@@ -35,6 +36,7 @@ use crate::node::{Node, Phase};
 use crate::peer_sets::Fencer;
 use crate::peers::Peers;
 use crate::placement::load_sampling::{LoadSampler, Targets};
+use crate::placement::log_reader::fetch_logged_writes;
 use crate::placement::scoring::Target;
 use crate::placement::successors::find_successors;
 use crate::probes::GetStatus;
@@ -66,6 +68,9 @@ pub struct AcquireVolume {
     manifest: Option<(Manifest, String)>,
     /// The log of the manifest's owner, in a takeover. It saves the recipient a read too.
     closed_log: Option<(LogId, LogState)>,
+    /// The server that reads `closed_log` for all of its successors.
+    #[serde(default)]
+    log_reader: Option<Incarnation>,
     /// The writes of the previous owner's connections, in a planned move.
     pub history: Option<HistorySummary>,
     /// The recipient's initial measurements of the volume.
@@ -79,7 +84,14 @@ impl AcquireVolume {
         let sent_manifest = is_small.then(|| (manifest.value.clone(), manifest.etag.0.clone()));
         let previous_owner = manifest.owner.as_ref().map(|owner| owner.name.clone());
         let load = VolumeLoad { previous_owner, ..VolumeLoad::default() };
-        Self { id: manifest.id, manifest: sent_manifest, closed_log: None, history: None, load }
+        Self {
+            id: manifest.id,
+            manifest: sent_manifest,
+            closed_log: None,
+            log_reader: None,
+            history: None,
+            load,
+        }
     }
 
     pub(crate) fn with_closed_log(self, log: Option<&ClosedLog>) -> Self {
@@ -104,10 +116,19 @@ impl ServerRequest for AcquireVolume {
             placer.node.connections.import_history(self.id, summary);
         }
         let engine = placer.node.get_latest_engine();
+        let mut logged_writes = None;
         if let Some((log, state)) = self.closed_log.filter(|_| engine.get_volume(self.id).is_none())
         {
             placer.fencer.start_fence(log, &state);
-            engine.prefetch_closed_log(log, state);
+            if let (Some(reader), Some((manifest, _))) = (&self.log_reader, &self.manifest) {
+                let Placer { node, peers, .. } = &**placer;
+                logged_writes =
+                    Box::pin(fetch_logged_writes(node, peers, reader, (log, &state), manifest))
+                        .await;
+            }
+            if logged_writes.is_none() {
+                engine.prefetch_closed_log(log, state);
+            }
         }
         if engine.get_volume(self.id).is_none() {
             placer.node.load_meter.set_volume_load(self.id, Some(self.load));
@@ -162,11 +183,14 @@ impl Placer {
             let accept_target = |target: &Target| {
                 (!prefers_local || target.supports_class(class)).then(|| target.server.clone())
             };
+            let mut log_reader = None;
             let target = match closed_log {
-                Some(log) => find_successors(&self.node, &self.membership, &self.sampler, log)
-                    .await
-                    .assign_volume(&manifest)
-                    .and_then(accept_target),
+                Some(log) => {
+                    let successors =
+                        find_successors(&self.node, &self.membership, &self.sampler, log).await;
+                    log_reader = successors.select_log_reader();
+                    successors.assign_volume(&manifest).and_then(accept_target)
+                }
                 None => {
                     let load = self.node.load_meter.get_volume_measurement(manifest.id).load;
                     self.select_target(class, &load, accept_target).await
@@ -177,9 +201,14 @@ impl Placer {
                     format!("server {} is draining, and the store has failed", self.node.name);
                 return Err(OwnerError::Retry(message));
             }
-            if let Some(target) = target.filter(|target| !self.node.is_self(target)) {
+            // A request to this server itself also gets the records from the log's reader.
+            let is_called = |target: &Incarnation| {
+                !self.node.is_self(target) || log_reader.is_some() && !self.node.is_draining()
+            };
+            if let Some(target) = target.filter(is_called) {
                 let mut request = AcquireVolume::new(&manifest).with_closed_log(closed_log);
-                request.history = self.find_imported_history(&manifest);
+                (request.history, request.log_reader) =
+                    (self.find_imported_history(&manifest), log_reader);
                 return match self.failure_detector.call_peer(&target, request).await {
                     Ok(owner) if !self.node.is_self(&owner) => Ok(VolumeLocation::Remote(owner)),
                     Ok(_) => self.acquire_locally(manifest.id, None).await,

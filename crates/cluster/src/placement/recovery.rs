@@ -145,7 +145,8 @@ impl Recovery {
         if manifest.owner.as_ref().is_some_and(|owner| owner.log == log.id)
             && let Some(target) = successors.assign_volume(&manifest)
         {
-            let request = AcquireVolume::new(&manifest).with_closed_log(Some(log));
+            let mut request = AcquireVolume::new(&manifest).with_closed_log(Some(log));
+            request.log_reader = successors.select_log_reader();
             let owner = self.failure_detector.call_peer(&target.server, request).await?;
             self.node.runtime.record_event(&crate::events::VOLUME_RECOVERED);
             tracing::info!(volume = manifest.name, owner = owner.name, "recovered a volume");

@@ -6,6 +6,7 @@
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use snapdisk_format::manifest::{Durability, Incarnation, Manifest};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::failure_detection::ClosedLog;
 use crate::membership::{Membership, iterate_ring};
@@ -31,6 +32,12 @@ impl Successors<'_> {
         let listed_index = self.log.state.volumes.iter().position(|listed| *listed == id);
         let index = listed_index.unwrap_or(id.0 as usize);
         self.set.select_successor(index, manifest.settings.durability)
+    }
+
+    /// Returns the successor that reads the log for the others. Adjacent logs mostly have different ones.
+    pub fn select_log_reader(&self) -> Option<Incarnation> {
+        let index = xxh3_64(&self.log.id.0.to_le_bytes()) as usize;
+        Some(self.set.select_successor(index, Durability::Store)?.server.clone())
     }
 }
 

@@ -562,6 +562,14 @@ fn store_volumes_recover_from_the_loss_of_20_neighbours() {
     check_failures_of_40_servers(DurabilityClass::Store, &[(Event::LoseNeighbours(20), 3.0)]);
 }
 
+/// The large fleet's load on each server and shard.
+#[test]
+fn busy_volumes_recover_from_the_loss_of_neighbours() {
+    let fleet =
+        Fleet { server_count: 25, shard_count: 5, ..create_large_fleet(DurabilityClass::Store) };
+    fleet.check_stalls(&[(Event::Wait(30), 1.0), (Event::LoseNeighbours(12), 3.0)]);
+}
+
 /// The partitioned servers have taken the lost ones' volumes, so they follow their closed logs.
 #[test]
 fn store_volumes_recover_from_a_partition_after_the_loss_of_neighbours() {

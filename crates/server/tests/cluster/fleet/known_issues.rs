@@ -71,15 +71,6 @@ fn most_commits_catch_up_on_shards_that_an_outage_has_saturated() {
     }
 }
 
-/// The large fleet's load on each server and shard. All successors read the lost logs at once.
-#[test]
-#[should_panic(expected = "LoseNeighbours(12) stalled a commit")]
-fn busy_volumes_recover_from_the_loss_of_neighbours() {
-    let fleet =
-        Fleet { server_count: 25, shard_count: 5, ..create_large_fleet(DurabilityClass::Store) };
-    fleet.check_stalls(&[(Event::Wait(30), 1.0), (Event::LoseNeighbours(12), 3.0)]);
-}
-
 /// The partition starts under 2 s after the last lost server has restarted. With `Event::Wait(5)`
 /// before it, the stall is within the limit.
 #[test]
