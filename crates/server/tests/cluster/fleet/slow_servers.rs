@@ -12,7 +12,7 @@ use super::configure_large_fleet;
 use super::rebalancing::{
     RunningLoad, compute_p99_ms, create_load, list_volume_counts, stall_node,
 };
-use crate::harness::{Cluster, run_seed};
+use crate::harness::{Cluster, Load, run_seed};
 
 const LATENCY: Duration = Duration::from_millis(50);
 const WARM_UP_SECONDS: u64 = 10;
@@ -66,6 +66,19 @@ fn volumes_leave_a_slow_shard_and_its_servers_return_on_others() {
         let [before, after] = [start - WARM_UP_SECONDS..start, start + 15..start + 130]
             .map(|it| compute_p99_ms(&timeline, it));
         assert!(after <= before * 1.25, "p99 rose from {before} to {after} ms");
+    });
+}
+
+#[test]
+fn plain_connections_survive_the_relocation_of_their_servers_log() {
+    run_seed(1, 3, 3, configure_large_fleet, async |cluster| {
+        let clients = cluster.connect_new_volumes(list_servers_on_shard(cluster, 1)[0], 2).await;
+        let loads =
+            Vec::from_iter(clients.into_iter().map(|it| Load::start(&cluster.runtime, it, 0)));
+        cluster.shards[1].set_config(create_jitter(400));
+        cluster.sleep(30.0).await;
+        assert_eq!(cluster.get_event_count("log_relocated"), 1);
+        join_all(loads.into_iter().map(Load::finish)).await;
     });
 }
 
