@@ -43,3 +43,40 @@ active, a quarantined server reports log writes of 10 s. The tests of this are u
 | A batch waits 3 s for its moves, which then continue beside later batches | A move that waited for a failed shard held the next batch for 30 s. `move_that_waits_for_its_shard_delays_no_later_batch` tests it. |
 
 One wrong guess: a shard first counted as slow at 1.25 times the fastest one. With a jitter of 400 ms on all shards, an idle server then relocated its log for nothing. It now takes 1.5 times the median.
+
+## Results
+
+Real processes of a release build on five cores, which servers, shards and clients shared, on a busy machine. "Before" is `bd374b6c`. Every read was correct.
+
+One shard of four is stopped for about 130 ms of each 170 ms, under 8 servers with 10 volumes each. One run of each row:
+
+| Load | Commit p99 before the fault; in its first 10 s; in its last third (ms) | Moves |
+|---|---|---|
+| Even | 162 (the generators' start); 1,153; 87 | 20, and 2 relocations |
+| Skewed, for 110 s | 89; 484; 83 | 20, 2 relocations, and 21 to refill those servers |
+| Skewed, with the Amazon S3 profile | 123; 492; 109 | 20, 2 relocations, and the first one of the refill |
+| Even, with three servers of `a43bc3ed`, one of which has its log on that shard | 89; 1,319; 2,810 | 10, and 1 relocation. The old server kept its volumes, and none refilled the emptied one within the 50 s. |
+
+The volumes left 4 to 6 s after the fault began, and their servers rejoined 7 to 8 s later. A refill's move of a volume whose own shard is the slow one probably explains commits of up to 1.1 s.
+
+| Other loads | Before | After |
+|---|---|---|
+| One of six servers stalls: the worst p99 of four patterns (ms), with 12 moves each | 102 | 103 |
+| Amazon S3 profile on three servers, without a move in any run: p99 (ms) | 136, 183 | 198, 141, 197 |
+| A server beyond its capacity, with saturated clients: busy volumes that left; p99 (s) | 17; 8.0 | 22; 6.8 |
+| Skewed load on three servers: commit p99 (ms) | 134, 101, 83 | 180, 85, 91 |
+| Its read p50 (ms) | 5.0, 4.9, 1.7 | 9.8, 1.7, 2.7 |
+| Its PUTs a second, and cores of the three servers | 282 to 284; 1.37 to 1.45 | 283 to 284; 1.27 to 1.39 |
+
+The machine's noise exceeds any difference in these rows. The p99 followed the generators' lateness, where that was printed.
+
+In virtual time (`fleet/slow_servers.rs`), 36 servers with shifting noise, one slow shard and one slow machine make 20 moves, which are those four servers' volumes. The p99 is then 97 ms.
+
+The 90th percentiles of 18 real servers, for each 5 s, suggest that the limit is not too low. The median server had about 90 ms, so the limit would have been 135 ms. Three servers on one shard
+had 108 to 177 ms for 40 s and then recovered, which by estimate stays below the threshold. The gain of each part of the rule by itself was not measured.
+
+## Limits
+
+- The volumes of a server of format version 4 stay on a slow shard until that server is upgraded.
+- A slow path between a gateway and its server is no signal.
+- A server relocates its log only once it owns no volume. Unused volumes delay that until their release, and `replicated` ones that need not move prevent it.
