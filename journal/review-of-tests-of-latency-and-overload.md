@@ -1,6 +1,6 @@
 # Review of the tests that changed with the work on latency and overload
 
-A model that wrote none of them read each change to an existing test, fixture, simulator check and mutation from `bd374b6c` to `04fde8d3`. None was run.
+A model that wrote none of them read each change to an existing test, fixture, simulator check and mutation from `bd374b6c` to `0b68166d`. None was run.
 
 | Test or check | Change | As strict as before? |
 |---|---|---|
@@ -25,3 +25,6 @@ A model that wrote none of them read each change to an existing test, fixture, s
 | `models/handover.pml` | One more writer, assertion and three variants; the existing assertion admits that writer | Stricter |
 | Emulator (not listed by its authors) | Reports the progress of bodies; same delays and faults | Yes |
 | Fixtures of the log, replicas, formats, fleet, volume state and gateway link (mostly not listed) | New fields, two shards, visibility | Yes |
+| `commits_and_leases_recover_on_shards_that_an_outage_has_saturated` | The limit applies to three seeds of three instead of two | Stricter |
+| `most_commits_catch_up_on_shards_that_an_outage_has_saturated` (an ignored expected failure) | Deleted with its fix | **Partly replaced.** It ran 256 seeds for a failure of one seed in 60; the remaining test runs three |
+| `commits_end_soon_after_an_outage_of_slow_shards`, two more mutations | The same limit, asserted after the last seed; the mutations follow the source text | Yes |
