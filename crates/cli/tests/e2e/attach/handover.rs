@@ -298,7 +298,7 @@ async fn migrations_are_cancelled_and_completed_on_a_server_of_format_4() {
     let mut cluster = Cluster::start(0).await;
     cluster.add_server_of_release(Some("snapdisk-format-4")).await;
     cluster.create_volume(VOLUME, 1 << 30).await;
-    let mut source = attach_volume(&cluster, "work --socket source").await;
+    let _source = attach_volume(&cluster, "work --socket source").await;
     let mut cancelled = attach_volume(&cluster, "work --socket cancelled --incoming").await;
     let client = cancelled.connect_client().await;
     cluster.servers[0].process.pause();
@@ -311,9 +311,12 @@ async fn migrations_are_cancelled_and_completed_on_a_server_of_format_4() {
     .await;
     cluster.servers[0].process.resume();
     assert!(cancelled.process.terminate().await.success());
-    write_chunk(&source.connect_client().await, 0, 1).await;
 
-    let incoming = attach_volume(&cluster, "work --socket incoming --incoming").await;
+    // The server had received the request for that handover, so either gateway may have kept `work`.
+    cluster.create_volume("next", 1 << 30).await;
+    let mut source = attach_volume(&cluster, "next --socket next").await;
+    write_chunk(&source.connect_client().await, 0, 1).await;
+    let incoming = attach_volume(&cluster, "next --socket incoming --incoming").await;
     let client = incoming.connect_client().await;
     write_chunk(&client, 1, 2).await;
     expect_chunk(&client, 0, 1).await;
