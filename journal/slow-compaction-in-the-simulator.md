@@ -1,6 +1,6 @@
 # A simulated compaction outlasted the check of idle releases
 
-**Found by** seed 221343 of a development build, one of 1,509 without faults: "no unattended_release". This is still open.
+**Found by** seed 221343 of a development build, one of 1,509 without faults: "no unattended_release".
 
 **How it showed.** A fork copied its inherited segments. With the seed's `segment_bytes` of 1 and `max_task_segment_count` of 1, its 235
 segments were rewritten one at a time beneath its snapshots, in about 8 s each. Without the check's limits, the volume was released after 1,273 s.
@@ -18,9 +18,21 @@ the live snapshots count. The limit of 100 s starts again only if they have drop
 **A failed attempt** extended the step's limit of 300 s by those restarts. The seed then failed at 560 s, since no initial segment was dropped any more.
 So that limit is unchanged.
 
-**Left to try**, for lack of time: let the owner keep the bound, and count roots by their content.
+**Fix**, later: the manifest keeps the bound, as `compaction_bound`.
 
-**Test.** `servers_do_not_repeat_each_others_compactions`, an expected failure, shows the first cause.
+**Test.** `servers_do_not_repeat_each_others_compactions`.
 
-**The same in another step.** Seed 257 at `4f6ed1d4` failed with "the restore of a backup timed out". After the restore, one volume with segments of 1 byte and tasks of three segments was rewritten from
-second 220 to 378, in steps of 7.4 s, and the step was verifying snapshots at its limit. The cost of each task was not traced. That seed is now the expected failure `seed_with_a_slow_history_rewrite_passes`, and the other 999 must pass. The limit is unchanged.
+## The same in another step
+
+Seed 257 at `4f6ed1d4` failed with "the restore of a backup timed out". After the restore, one volume was compacted from second 220 to 378, in steps of 7.4 s. The seed was first made
+an expected failure, with the wrong guess that a history rewrite was slow. A trace of its GETs showed that the volume had no snapshot, and three causes:
+
+- **The work was useless.** With `segment_bytes` of 1, each page has its own segment, such as 41 bytes after a header of 16. The policy counted the header as garbage, so such a segment
+  was sparse although all of it was live, and its copy was sparse again.
+- The same 32 map pages were read four times for each commit, probably by the tasks of concurrent collections.
+- Two GETs were in flight at a time. The seed's latency of 50 to 150 ms is mostly above a quarter of its request timeout of 300 ms, which counts as congestion.
+
+**Fix.** The header no longer counts. The other two causes stay: the second needs concurrent collections of one volume, and the third is the intended reaction to those settings.
+With default settings, only a volume with thousands of segments below 64 bytes had the useless work.
+
+**Test.** `header_of_a_small_segment_is_not_garbage`. Seed 257 is in CI's range again, with the same limit. The fix also changes that seed's history, so its pass alone proves little.

@@ -10,7 +10,6 @@ use snapdisk_sim::runner::mutation::Mutations;
 const SIMULATOR_PATH: &str = env!("CARGO_BIN_EXE_snapdisk-sim");
 /// The same on every machine, so that the result does not depend on the number of cores.
 const SEED_COUNT: u64 = 1000;
-const SEED_WITH_SLOW_HISTORY_REWRITE: u64 = 257;
 
 /// Returns the first word of each line that is not a comment.
 fn parse_list(text: &str) -> impl Iterator<Item = &str> {
@@ -34,27 +33,11 @@ fn run_seeds(seeds: impl Iterator<Item = u64> + Send) -> BatchReport {
 
 #[test]
 fn seeds_pass_and_reach_the_rare_branches() {
-    let report = run_seeds((0..SEED_COUNT).filter(|&seed| seed != SEED_WITH_SLOW_HISTORY_REWRITE));
+    let report = run_seeds(0..SEED_COUNT);
     let required_counters = parse_list(include_str!("required-counters.txt"));
     let unreached: Vec<_> =
         required_counters.filter(|name| !report.counters.contains_key(*name)).collect();
     assert!(unreached.is_empty(), "no seed reached {unreached:?}");
-}
-
-/// A known issue: see `journal/slow-compaction-in-the-simulator.md`.
-#[test]
-#[should_panic(expected = "the compaction after the restore took too long")]
-fn seed_with_a_slow_history_rewrite_passes() {
-    let seed = SEED_WITH_SLOW_HISTORY_REWRITE.to_string();
-    let arguments = ["--seed", &seed, "--log", "info"];
-    let output = Command::new(SIMULATOR_PATH).args(arguments).output().unwrap();
-    let log = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-    // The verification of the restored volumes, which follows the compaction, resets export names.
-    let (_, step_log) = log.split_once("step=\"the restore of a backup\"").unwrap_or_default();
-    let symptoms = ["an export name was reset", "the restore of a backup timed out"];
-    let has_symptoms = symptoms.iter().all(|symptom| step_log.contains(symptom));
-    assert!(!has_symptoms, "the compaction after the restore took too long");
-    assert!(output.status.success(), "{log}");
 }
 
 #[test]
