@@ -68,6 +68,7 @@ pub struct ClusterParts {
     pub settings: Arc<SettingsManager>,
     pub administration: Arc<Administration>,
     pub bucket_copy: Arc<BucketCopy>,
+    pub peer_streams: Arc<PeerStreams>,
     fencer: Arc<Fencer>,
     monitor: Arc<MemberMonitor>,
     path_monitor: Arc<PathMonitor>,
@@ -131,9 +132,10 @@ impl ClusterParts {
         let relocator = LogRelocator::new(&node, &mover);
         let settings = SettingsManager::new(&node, record);
         let upgrader = FormatUpgrader::new(&node, &membership, &peers, record, &settings);
+        let peer_streams = PeerStreams::new(&node, &identity);
         handlers.register_handler(&node);
         handlers.register_handler(&peers);
-        handlers.register_handler(&PeerStreams::new(&node, &identity));
+        handlers.register_handler(&peer_streams);
         handlers.register_handler(&placer);
         handlers.register_handler(&mover);
         handlers.register_handler(&drainer);
@@ -162,6 +164,7 @@ impl ClusterParts {
             mover,
             router,
             settings,
+            peer_streams,
             fencer,
             drainer,
             replica_sets,

@@ -258,6 +258,11 @@ impl Server {
         self.cluster.bucket_copy.get_position()
     }
 
+    /// Returns the stream with which this server confirms the replies of `log`, for the simulator's monitor.
+    pub fn find_peer_stream_id(&self, log: snapdisk_format::LogId) -> Option<u64> {
+        self.cluster.peer_streams.find_stream_id(log)
+    }
+
     pub fn get_statistics(&self) -> ServerStatistics {
         let engine = self.cluster.node.get_latest_engine();
         ServerStatistics {

@@ -215,6 +215,17 @@ impl Cluster {
             let node = probed_nodes.iter().filter_map(Weak::upgrade).find(|it| it.name == name)?;
             Some(node.get_process().get_running_time())
         }));
+        let set_nodes = nodes.clone();
+        cluster.store.set_peer_set_probe(Box::new(move |set| {
+            let find_server = |name: &str| {
+                let node = set_nodes.iter().filter_map(Weak::upgrade).find(|it| it.name == name)?;
+                node.server.lock().clone()
+            };
+            let (log, owner) = (set.owner.server.log, find_server(&set.owner.server.name)?);
+            Some(owner.get_statistics().engine).filter(|it| it.log == log && it.has_lease)?;
+            let peers = set.peers.iter();
+            peers.map(|peer| find_server(&peer.server.name)?.find_peer_stream_id(log)).collect()
+        }));
         cluster.store.set_lease_probe(Box::new(move |log| {
             nodes.iter().filter_map(Weak::upgrade).any(|node| node.is_lease_held(log))
         }));

@@ -169,6 +169,7 @@ impl Fencer {
         match result.await {
             Err(FenceError::AwaitingServers(_)) if has_member => {
                 tracing::warn!(%log, server, "an operator has declared a member of a peer set lost");
+                runtime.mark_coverage("peer_set_member_declared_lost");
                 raise_fence_status(runtime, store, log, FenceStatus::Complete).await
             }
             Err(FenceError::Object(error)) => Err(error),

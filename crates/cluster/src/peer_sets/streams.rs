@@ -33,6 +33,10 @@ impl PeerStreams {
             stream_ids: Mutex::default(),
         })
     }
+
+    pub fn find_stream_id(&self, log: LogId) -> Option<u64> {
+        self.stream_ids.lock().get(&log).copied()
+    }
 }
 
 /// Returns the stream of the caller's log, which it creates if there is none. A stream that follows

@@ -1,6 +1,7 @@
 //! The one object store of a simulation, which checks each change as it is applied.
 
 mod backup;
+mod fences;
 mod tenants;
 
 use std::collections::btree_map::Entry;
@@ -30,6 +31,7 @@ use snapdisk_store::{
     StoreConfig,
 };
 
+use self::fences::{ClosedSet, PeerSetProbe};
 use super::invariants::{ManifestRecord, StoreState};
 use super::loss_age::LossAge;
 use crate::server_settings::check_retention;
@@ -42,6 +44,8 @@ type ClockProbe = Box<dyn Fn(&str) -> Option<Duration> + Send + Sync>;
 pub struct MonitoredStore {
     find_running_time: OnceLock<ClockProbe>,
     is_lease_held: OnceLock<LeaseProbe>,
+    inspect_peer_set: OnceLock<PeerSetProbe>,
+    closed_sets: Mutex<BTreeMap<LogId, ClosedSet>>,
     cluster_schedule: OnceLock<Schedule>,
     simulation: Simulation,
     memory: Arc<MemoryStore>,
@@ -60,6 +64,8 @@ impl MonitoredStore {
         Arc::new(Self {
             find_running_time: OnceLock::new(),
             is_lease_held: OnceLock::new(),
+            inspect_peer_set: OnceLock::new(),
+            closed_sets: Mutex::default(),
             cluster_schedule: OnceLock::new(),
             simulation: simulation.clone(),
             object_cache: ObjectCache::open(runtime, store, ObjectCacheConfig::default(), None)
@@ -235,6 +241,7 @@ impl MonitoredStore {
                 "log {log} is being sealed while its server holds an unrecorded lease"
             );
         } else if let LogPhase::Closed { end } = log_state.phase {
+            self.record_closed_set(log, &log_state);
             if let Some(replication) = &log_state.replication {
                 let incarnation_state = self.find_log_state(replication.incarnation);
                 assert!(
@@ -325,6 +332,7 @@ impl MonitoredStore {
         segments_by_root: &mut BTreeMap<Location, BTreeSet<SegmentId>>,
     ) {
         self.count_early_acquisition(&manifest);
+        self.check_fence(&manifest);
         let mut segments = BTreeSet::new();
         let snapshot_roots = manifest.snapshots.iter().map(|snapshot| &snapshot.root);
         for root in snapshot_roots.chain([&manifest.root]) {

@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use snapdisk_api::{ApiError, DetachVolumeRequest, RequestId};
+use snapdisk_emulator::FaultConfig;
+use snapdisk_format::log::LogPhase;
 use snapdisk_sim::cluster::{ClusterConfig, CrashKind, Node};
 use snapdisk_volume::ConfirmationMode;
-use snapdisk_workload::CheckedClient;
+use snapdisk_workload::{CheckedClient, OperationError};
 
 use crate::fixture::*;
 
@@ -35,6 +37,38 @@ impl Fixture {
         let is_running = |node: &&Arc<Node>| members.iter().all(|it| it.name != node.name);
         let survivor = self.cluster.nodes.iter().find(is_running).unwrap();
         (members, survivor)
+    }
+
+    /// Leaves the servers 0 to 3, which must then be the peer set, whatever its record says.
+    async fn remove_fifth_server(&self) {
+        self.cluster.crash_server(self.get_node(4), CrashKind::Kill);
+        self.sleep(FAILOVER_TIMEOUT).await;
+    }
+
+    /// Starts server 4. Then pauses the others, and cuts them off from it and from the store.
+    async fn isolate_peer_set(&self) -> &Arc<Node> {
+        let (members, survivor) = (&self.cluster.nodes[..4], self.get_node(4));
+        self.sleep(SECOND).await;
+        self.cluster.start_server(survivor).await.unwrap();
+        self.sleep(self.cluster.config.server.cluster.member_refresh_interval * 2).await;
+        for node in members {
+            node.get_process().pause_and_stop_clock();
+            node.store.set_config(FaultConfig { is_unavailable: true, ..node.store.get_config() });
+            self.cluster.refuse_connections(&survivor.name, node);
+            self.cluster.refuse_connections(&node.name, survivor);
+        }
+        survivor
+    }
+
+    /// Resumes the isolated servers, which must not answer a read of `reader`.
+    async fn expect_no_reply(&self, reader: &CheckedClient) {
+        let read = reader.read(0, BLOCK_BYTES);
+        self.cluster.nodes[..4].iter().for_each(|node| node.get_process().resume());
+        let result = self.cluster.runtime.timeout(FAILOVER_TIMEOUT, read).await;
+        assert!(
+            matches!(result, Err(_) | Ok(Err(OperationError::Client(_)))),
+            "the replaced owner answered a read: {result:?}"
+        );
     }
 
     async fn write_on_node(&self, node: &Node) -> CheckedClient {
@@ -214,5 +248,96 @@ fn set_gains_a_failure_domain_that_joins() {
         fixture.sleep(4 * SECOND).await;
         [0, 4].into_iter().for_each(crash);
         fixture.expect_failover(fixture.get_node(1)).await;
+    });
+}
+
+/// The gateway follows its volume without a fence, so the peers must not confirm the plain reader.
+#[test]
+fn unfenced_set_confirms_no_plain_reader_of_an_attached_volume() {
+    run_scenario(&create_config(5), async |fixture| {
+        fixture.remove_fifth_server().await;
+        let attachment = fixture.attach_gateway(VOLUME, fixture.volume, |_| ()).await;
+        attachment.client.write(0, BLOCK_BYTES, true).await.unwrap();
+        let owner = fixture.get_owner();
+        let reader = fixture.connect_write_through(&owner, VOLUME, fixture.volume).await;
+        reader.read(0, BLOCK_BYTES).await.unwrap();
+        fixture.isolate_peer_set().await;
+        fixture.cluster.refuse_connections(&attachment.host, &owner);
+        attachment.client.write(0, BLOCK_BYTES, true).await.unwrap();
+        fixture.expect_no_reply(&reader).await;
+    });
+}
+
+/// A reclaimed log counts as fenced.
+#[test]
+fn mark_alone_retains_an_unfenced_log() {
+    run_scenario(&create_config(5), async |fixture| {
+        fixture.remove_fifth_server().await;
+        let attachment = fixture.attach_gateway(VOLUME, fixture.volume, |_| ()).await;
+        attachment.client.write(0, BLOCK_BYTES, true).await.unwrap();
+        let log = fixture.get_manifest().owner.unwrap().log;
+        let survivor = fixture.isolate_peer_set().await;
+        attachment.process.pause_and_stop_clock();
+        fixture.sleep(120 * SECOND).await;
+        let manifest = fixture.get_manifest();
+        assert!(manifest.owner.unwrap().name == survivor.name && manifest.replay.is_empty());
+        assert_ne!(fixture.cluster.store.find_log_state(log).unwrap().phase, LogPhase::Reclaimed);
+        let error = fixture.force_detach(survivor, 1).await.unwrap_err();
+        assert!(error.message.contains("declare-lost"), "{error}");
+    });
+}
+
+/// The owner misses the report of its log's close, and its peers receive no fence.
+#[test]
+fn owner_that_answers_the_fence_sends_no_further_reply() {
+    run_scenario(&create_config(5), async |fixture| {
+        fixture.remove_fifth_server().await;
+        let owner = fixture.get_node(0);
+        let reader = fixture.write_on_node(owner).await;
+        let survivor = fixture.isolate_peer_set().await;
+        fixture.sleep(FAILOVER_TIMEOUT).await;
+        fixture.cluster.allow_connections(&survivor.name, owner);
+        let fence_count = fixture.get_event_count("peer_set_fenced");
+        // The owner runs for a hundredth of the time, so it keeps its lease.
+        while fixture.get_event_count("peer_set_fenced") == fence_count {
+            owner.get_process().resume();
+            fixture.sleep(SECOND / 10_000).await;
+            owner.get_process().pause_and_stop_clock();
+            fixture.sleep(SECOND / 100).await;
+        }
+        fixture.expect_failover(survivor).await;
+        fixture.expect_no_reply(&reader).await;
+    });
+}
+
+#[test]
+fn volume_waits_for_the_peers_that_confirm_its_replies() {
+    run_scenario(&create_config(5), async |fixture| {
+        fixture.remove_fifth_server().await;
+        let reader = fixture.write_on_node(fixture.get_node(0)).await;
+        fixture.sleep(SECOND).await;
+        assert!(!fixture.is_read_confirmed_by_store(&reader).await);
+        let epoch = fixture.get_manifest().epoch;
+        let survivor = fixture.isolate_peer_set().await;
+        fixture.sleep(FAILOVER_TIMEOUT).await;
+        assert_eq!(fixture.get_manifest().epoch, epoch, "the volume has left an unfenced set");
+        let mut awaited_names = list_awaited_servers(survivor).await;
+        awaited_names.sort();
+        assert_eq!(awaited_names, ["server-0", "server-1", "server-2", "server-3"]);
+    });
+}
+
+/// A limit of the fault model: an operator declares only a server lost that has stopped.
+#[test]
+#[should_panic(expected = "the replaced owner answered a read")]
+fn paused_set_that_is_declared_lost_serves_no_stale_data() {
+    run_scenario(&create_config(5), async |fixture| {
+        fixture.remove_fifth_server().await;
+        let reader = fixture.write_on_node(fixture.get_node(0)).await;
+        let survivor = fixture.isolate_peer_set().await;
+        fixture.sleep(FAILOVER_TIMEOUT).await;
+        declare_lost(survivor, fixture.get_node(0)).await.unwrap();
+        fixture.expect_failover(survivor).await;
+        fixture.expect_no_reply(&reader).await;
     });
 }
