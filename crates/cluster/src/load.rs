@@ -326,10 +326,44 @@ fn estimate_cpu_seconds(counts: IoCounts) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::delays::{DelayLimits, Signal};
 
     fn compute_stall_ms(elapsed_ms: u64, running_ms: u64) -> u128 {
         let [elapsed, running_time] = [elapsed_ms, running_ms].map(Duration::from_millis);
         compute_stall(elapsed, running_time, 2).as_millis()
+    }
+
+    /// So a server that has given half of its volumes away waits for new measurements.
+    #[test]
+    fn load_change_discards_the_waits_but_not_the_stalls() {
+        snapdisk_sim_runtime::Simulation::run(1, async |simulation| {
+            let (runtime, second) = (simulation.get_runtime(), Duration::from_secs(1));
+            let objects = std::sync::Arc::new(snapdisk_emulator::MemoryStore::new());
+            let meter =
+                LoadMeter::new(&runtime, &Store::new(runtime.clone(), objects, Default::default()));
+            let limits = DelayLimits::create_lowest();
+            let measure_slow_second = async || {
+                runtime.sleep(second).await;
+                meter.state.lock().add_sample(Sample {
+                    end: runtime.now(),
+                    duration: second,
+                    stall_duration: second,
+                    log_write_latency: second * 10,
+                    commit_waits: [Some(second), None],
+                });
+                limits.list_slow_signals(&meter.get_delay_report())
+            };
+            let all_signals = [Signal::Stalls, Signal::StoreCommits, Signal::LogWrites];
+            for _ in 0..10 {
+                measure_slow_second().await;
+            }
+            assert_eq!(measure_slow_second().await, all_signals);
+            meter.record_load_change();
+            for _ in 0..3 {
+                assert_eq!(measure_slow_second().await, [Signal::Stalls]);
+            }
+            assert_eq!(measure_slow_second().await, all_signals);
+        });
     }
 
     /// A hypervisor stops one virtual CPU at a time, so the process continues on the other.

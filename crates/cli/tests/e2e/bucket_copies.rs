@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use serde_json::json;
-use snapdisk_format::cluster::{COPY_RECORD_KEY, CopyRecord};
+use snapdisk_format::cluster::{COPY_RECORD_KEY, CopyRecord, GENERATION_RECORD_KEY};
 use snapdisk_format::envelope::Record;
 use snapdisk_store::Object;
 
@@ -467,4 +467,20 @@ async fn loss_of_the_copy_record_keeps_the_generation_and_the_pending_resets() {
         run_qemu_io(&bare_uri, &["read 0 4k"]).await.expect_failure("reset-export");
         run_qemu_io(&uri, &["read 0 4k"]).await.expect_success();
     }
+}
+
+/// A limit of the fault model: nothing else records the restore.
+#[tokio::test]
+#[should_panic(expected = "the original's token was accepted after a restore")]
+async fn token_is_refused_after_the_loss_of_both_records_of_the_generation() {
+    let mut cluster = start_cluster().await;
+    let original_uri = cluster.create_volume("work", 1 << 20).await.uri;
+    restart_cluster(&mut cluster, true).await;
+    stop_servers(&mut cluster).await;
+    let lost_keys = [COPY_RECORD_KEY, GENERATION_RECORD_KEY].map(String::from);
+    connect_to_store(&cluster).delete(&lost_keys).await.unwrap();
+    cluster.servers[0].wipe();
+    confirm_start(&mut cluster.servers[0], "clients with --store-confirmation ", &[]).await;
+    let output = run_qemu_io(&original_uri, &["read 0 4k"]).await;
+    assert!(!output.status.success(), "the original's token was accepted after a restore");
 }

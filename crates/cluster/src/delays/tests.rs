@@ -67,3 +67,27 @@ fn no_server_is_slow_while_half_of_the_others_refuse_volumes() {
         assert_eq!(find_detection_seconds(1000, &others), expected);
     }
 }
+
+fn create_stalling_report(stall_fraction: f32) -> DelayReport {
+    let mut report = create_report(|_| 100);
+    report.samples.iter_mut().for_each(|it| it[Signal::Stalls as usize] = Some(stall_fraction));
+    report
+}
+
+#[test]
+fn stalls_of_most_servers_make_none_slow() {
+    let (load, stalling, punctual) =
+        (ServerLoad::default(), create_stalling_report(0.3), create_stalling_report(0.0));
+    for (stalling_count, expected) in [(4, vec![]), (3, vec![]), (2, vec![Signal::Stalls])] {
+        let mut others = [(&load, Some(&punctual)); 5];
+        others[..stalling_count].fill((&load, Some(&stalling)));
+        let limits = DelayLimits::compute(&others).unwrap();
+        assert_eq!(limits.list_slow_signals(&stalling), expected, "{stalling_count} servers");
+    }
+}
+
+/// A server without a `ServerLoad` is no part of the sample.
+#[test]
+fn no_server_is_slow_beside_servers_without_measurements() {
+    assert!(DelayLimits::compute(&[]).is_none());
+}

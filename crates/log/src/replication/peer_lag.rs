@@ -128,6 +128,19 @@ mod tests {
         }
     }
 
+    /// Stalls of 300 ms need a third one, since two make no outlier.
+    #[test]
+    fn healthy_peer_that_starts_to_lag_is_an_outlier_within_about_two_seconds() {
+        for (stall_length, period, sample_count) in [(6, 20, 400), (60, 200, 460), (401, 401, 400)]
+        {
+            let start = HISTORY_SAMPLE_COUNT as u64 - sample_count;
+            let is_stalled = |index, sample: u64| {
+                index == 1 && sample.checked_sub(start).is_some_and(|it| it % period < stall_length)
+            };
+            assert_eq!(list_outliers(SAMPLE_INTERVAL, is_stalled), [1], "{stall_length}/{period}");
+        }
+    }
+
     #[test]
     fn one_stall_makes_no_outlier() {
         let is_stalled = |index, sample| index == 1 && (1700..1880).contains(&sample);

@@ -527,3 +527,59 @@ fn loss_of_both_objects_of_a_pin_deletes_nothing() {
 fn loss_of_an_uncopied_pin_of_an_earlier_release_deletes_nothing() {
     check_fork_after_pin_loss(false, 3);
 }
+
+/// Omits the keys that contain `omitted_text` from each LIST page, which keeps its other keys.
+struct IncompleteListings {
+    memory: Arc<MemoryStore>,
+    omitted_text: String,
+}
+
+#[async_trait]
+impl StoreBackend for IncompleteListings {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
+        self.memory.get(key, range).await
+    }
+
+    async fn put(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: PutCondition,
+    ) -> Result<ETag, RequestError> {
+        self.memory.put(key, bytes, condition).await
+    }
+
+    async fn list(
+        &self,
+        prefix: &str,
+        start_after: Option<&str>,
+    ) -> Result<ListPage, RequestError> {
+        let mut objects = self.memory.list_objects(prefix);
+        objects.retain(|it| Some(&*it.key) > start_after && !it.key.contains(&self.omitted_text));
+        Ok(ListPage { objects, is_truncated: false })
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
+        self.memory.delete(keys).await
+    }
+}
+
+/// A limit of the fault model: a LIST shows every completed PUT.
+#[test]
+#[should_panic(expected = "the collection has deleted the data of a fork")]
+fn listings_that_omit_a_fork_delete_none_of_its_data() {
+    Simulation::run(1, async |simulation| {
+        let fixture = Fixture::start(&simulation).await;
+        let host = &fixture.host;
+        let parent = host.create_volume("parent").await.id;
+        host.write_blocks("parent", 0..BLOCK_COUNT, 1).await;
+        let child = host.fork_volume("parent", None, "child").await.unwrap();
+        host.delete_volume("parent").await;
+        let (memory, omitted_text) = (fixture.memory.clone(), child.id.to_string());
+        let backend = Arc::new(IncompleteListings { memory, omitted_text });
+        let other = Host::start(host.runtime.clone(), backend).await;
+        other.maintainer.collect_family(&*other, Target::new(parent, None)).await.unwrap();
+        let segments = fixture.list_keys(&get_segment_prefix(parent));
+        assert!(!segments.is_empty(), "the collection has deleted the data of a fork");
+    });
+}

@@ -65,6 +65,32 @@ fn write_to_a_copy_leaves_the_original_unchanged() {
     }
 }
 
+/// A limit of the fault model: each region checks a condition against its own copy of an object, and
+/// the later PUT wins when the regions exchange their objects.
+#[test]
+#[should_panic(expected = "a second owner has replaced a saved write")]
+fn saved_write_survives_on_a_bucket_that_is_eventually_consistent_between_regions() {
+    run_cluster(0, async |cluster| {
+        let name = get_write_back_name(&cluster.create_volume("v0").await);
+        // The start-up test passes.
+        crate::format::bucket::open_layout(cluster).await.unwrap();
+        let second_region = copy_bucket(cluster).await;
+        cluster.nodes.push(cluster.start_node(0).await);
+        start_second_cluster(cluster, second_region.clone()).await;
+        for index in 0..2 {
+            let client = cluster.connect(index, &name).await;
+            client.write(index as u64 * 4096, create_block(1)).await.unwrap();
+            client.flush().await.unwrap();
+        }
+        for listed in second_region.list_objects("") {
+            let bytes = second_region.get(&listed.key, None).await.unwrap().bytes;
+            cluster.objects.put(&listed.key, bytes, PutCondition::Always).await.unwrap();
+        }
+        let block = cluster.connect(1, &name).await.read(0, BLOCK_BYTES).await.unwrap();
+        expect_fresh_block(&block, 1, 0, "a second owner has replaced a saved write");
+    });
+}
+
 #[test]
 fn copy_gives_its_clients_no_address_of_the_original() {
     run_cluster(1, async |cluster| {

@@ -268,19 +268,19 @@ fn check_reports_a_lost_index_entry_and_gc_replaces_it() {
 
 #[test]
 fn unreadable_manifest_does_not_make_a_collected_segment_count_as_damage() {
-    run_configured_cluster(1, disable_large_commits, async |cluster| {
+    run_cluster(1, async |cluster| {
         let id = cluster.create_volume("work").await.id;
         let client = cluster.connect(0, "work").await;
         // Its entry holds the trim point.
         let other_client = cluster.connect_new_volumes(0, 1).await.remove(0);
         other_client.write(0, create_block(1)).await.unwrap();
         other_client.flush().await.unwrap();
-        client.write(0, vec![1; 2 << 20].into()).await.unwrap();
+        client.write(0, vec![1; SEGMENT_COMMIT_BYTES].into()).await.unwrap();
         client.flush().await.unwrap();
         // A renewal records that the entry is committed.
         cluster.sleep(1.0).await;
         let segments = cluster.objects.list_objects(&format!("volumes/{id}/segments/"));
-        client.write(0, vec![2; 2 << 20].into()).await.unwrap();
+        client.write(0, vec![2; SEGMENT_COMMIT_BYTES].into()).await.unwrap();
         let request = CreateSnapshotRequest { name: "one".to_owned() };
         let create = async move |server: Server| {
             server.volumes.create_snapshot(RequestId(1), "work", request).await

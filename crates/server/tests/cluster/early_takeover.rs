@@ -26,7 +26,7 @@ fn enable_replicas(config: &mut ServerConfig) {
 }
 
 /// Makes server 0 refuse the connections of server `index`.
-fn refuse_connections(cluster: &Cluster, index: usize) {
+pub fn refuse_connections(cluster: &Cluster, index: usize) {
     let (host, owner) = (&cluster.nodes[index].name, &cluster.nodes[0].name);
     cluster.network.set_redirect(host, owner, Some(String::new()));
     cluster.network.reset_connections(host, owner);
@@ -167,17 +167,20 @@ fn attachment_without_an_owner_outlasts_the_earlier_lease() {
 
 #[test]
 fn replaced_owner_refuses_no_request_under_its_lease() {
-    // No renewal, checkpoint or peer tells the owner of the takeover.
+    // No renewal or checkpoint tells the owner of the takeover.
     let configure = |config: &mut ServerConfig| {
-        config.engine.confirmation = ConfirmationMode::Store;
         config.engine.lease_duration *= 30;
         config.engine.checkpoint_interval *= 100;
     };
-    run_configured_cluster(3, configure, async |cluster| {
+    run_in_both_confirmation_modes(3, configure, async |cluster| {
         let (load, _gateway) = start_loads(cluster, 1).await.remove(0);
         load.finish().await;
         cluster.sleep(1.0).await;
         let owner = &cluster.nodes[0];
+        // Nor does a heartbeat to a fenced peer.
+        if cluster.read_manifest("v0").await.confirming_log.is_some() {
+            owner.process.pause();
+        }
         (1..3).for_each(|index| refuse_connections(cluster, index));
         cluster.network.set_redirect("gateway", &owner.name, Some(String::new()));
         cluster.network.reset_connections("gateway", &owner.name);
@@ -190,7 +193,7 @@ fn replaced_owner_refuses_no_request_under_its_lease() {
         assert!(owner.server.get_statistics().has_lease);
         let delete =
             async |server: Server| server.volumes.delete_snapshot(RequestId(2), "v0", "new").await;
-        owner.call(delete).await.unwrap();
+        futures::join!(owner.call(delete), async { owner.process.resume() }).0.unwrap();
         assert_eq!(cluster.get_event_count("fenced_by_confirmation"), 1);
     });
 }

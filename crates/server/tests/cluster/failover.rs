@@ -1,15 +1,19 @@
 //! Failure detection, takeover, eviction and store outages.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
 use snapdisk_emulator::{DelayRange, FaultConfig};
+use snapdisk_log::recovery::ClosedLogCache;
+use snapdisk_log::takeover::read_log_state;
 use snapdisk_nbd::HandshakeError;
-use snapdisk_server::ServerConfig;
+use snapdisk_server::{Server, ServerConfig};
 use snapdisk_store::{Operation, StoreBackend};
 
 use crate::damaged_restore::{disable_cache, prepare_volume};
 use crate::harness::*;
+use crate::known_issues::shared_stalls::create_snapshot;
 use crate::replica_sets::{use_separate_domains, use_shared_domains};
 use crate::replicated_takeover::connect_replicated_volume;
 
@@ -242,27 +246,100 @@ fn server_that_is_cut_off_with_two_of_its_monitors_is_evicted() {
     });
 }
 
+/// The records exceed 8 MiB, below which a takeover keeps all of them.
+#[test]
+fn takeover_of_a_long_log_holds_no_record_that_a_checkpoint_covers() {
+    const VOLUME_COUNT: usize = 400;
+    const COMMIT_COUNT: u64 = 400;
+    let configure = |config: &mut ServerConfig| config.engine.checkpoint_interval *= 100;
+    run_seed(0, 2, 0, configure, async |cluster| {
+        let clients = cluster.connect_new_volumes(0, VOLUME_COUNT).await;
+        let commit_blocks = async |client: &snapdisk_nbd::Client| {
+            for value in 1..=COMMIT_COUNT {
+                client.write(0, create_block(value)).await.unwrap();
+                client.flush().await.unwrap();
+            }
+        };
+        join_all(clients.iter().map(commit_blocks)).await;
+        create_snapshot(cluster, 0, "v0").await.unwrap();
+        let manifest = cluster.read_manifest("v0").await;
+        cluster.kill_node(0);
+        let log = manifest.get_owner_log().unwrap();
+        cluster
+            .wait_until(async || read_log_state(&cluster.store, log).await.unwrap().is_closed())
+            .await;
+        let cache = ClosedLogCache::new(cluster.runtime.clone(), cluster.store.clone());
+        let records = cache.read_log(log).await.unwrap();
+        assert_eq!(records.iterate_batches(manifest.id, manifest.epoch).count(), 0);
+        for name in ["v0", "v1"] {
+            let block = cluster.connect(1, name).await.read(0, BLOCK_BYTES).await.unwrap();
+            assert!(block == create_block(COMMIT_COUNT));
+        }
+    });
+}
+
+/// Saves a block on each of eight servers, kills all, and restarts server 0.
+async fn restart_one_of_eight_servers(cluster: &mut Cluster) {
+    for index in 0..8 {
+        cluster.create_volume(&format!("v{index}")).await;
+        let client = cluster.connect(index, &format!("v{index}")).await;
+        client.write(0, create_block(index as u64)).await.unwrap();
+    }
+    (0..8).for_each(|index| cluster.kill_node(index));
+    cluster.nodes[0] = cluster.start_node(0).await;
+}
+
+async fn expect_eight_recovered_volumes(cluster: &Cluster) {
+    cluster.wait_until(async || cluster.objects.list_objects("cluster/members/").len() == 1).await;
+    assert_eq!(cluster.nodes[0].get_volume_count(), 8);
+    for index in 0..8 {
+        let client = cluster.connect(0, &format!("v{index}")).await;
+        assert_eq!(client.read(0, BLOCK_BYTES).await.unwrap(), create_block(index));
+    }
+}
+
 #[test]
 fn one_server_recovers_after_all_have_crashed() {
-    // With peers, each set needs one of its members: see the simulator's `peer_sets` cases.
     let configure =
         |config: &mut ServerConfig| config.engine.confirmation = ConfirmationMode::Store;
     run_configured_cluster(8, configure, async |cluster| {
-        for index in 0..8 {
-            cluster.create_volume(&format!("v{index}")).await;
-            let client = cluster.connect(index, &format!("v{index}")).await;
-            client.write(0, create_block(index as u64)).await.unwrap();
+        restart_one_of_eight_servers(cluster).await;
+        expect_eight_recovered_volumes(cluster).await;
+    });
+}
+
+/// A limit of the fault model: a whole peer set that is silent may only be paused.
+#[test]
+fn one_server_recovers_all_but_the_volumes_of_silent_sets_until_a_declaration() {
+    run_cluster(8, async |cluster| {
+        restart_one_of_eight_servers(cluster).await;
+        let mut silent_sets = BTreeMap::new();
+        for index in 1..8 {
+            let log = cluster.nodes[index].server.get_statistics().engine.log;
+            let set = read_log_state(&cluster.store, log).await.unwrap().value.peer_set;
+            let members = set.iter().flat_map(|set| set.iterate_members());
+            let names = Vec::from_iter(members.map(|member| member.server.name.clone()));
+            if !names.is_empty() && names.iter().all(|name| name != "server-0") {
+                silent_sets.insert(cluster.nodes[index].name.clone(), names);
+            }
         }
-        (0..8).for_each(|index| cluster.kill_node(index));
-        cluster.nodes[0] = cluster.start_node(0).await;
-        cluster
-            .wait_until(async || cluster.objects.list_objects("cluster/members/").len() == 1)
-            .await;
-        assert_eq!(cluster.nodes[0].get_volume_count(), 8);
-        for index in 0..8 {
-            let client = cluster.connect(0, &format!("v{index}")).await;
-            assert_eq!(client.read(0, BLOCK_BYTES).await.unwrap(), create_block(index));
+        assert!(!silent_sets.is_empty());
+        cluster.sleep(60.0).await;
+        assert_eq!(cluster.nodes[0].get_volume_count(), 8 - silent_sets.len());
+        let status = cluster.nodes[0].call(async |server| server.get_status().await).await.unwrap();
+        let waits = status.waiting_logs.into_iter().map(|log| (log.owner, log.awaited_servers));
+        assert_eq!(BTreeMap::from_iter(waits), silent_sets);
+        for owner in silent_sets.into_keys() {
+            // An earlier declaration also applies to the other sets with that member.
+            let declare = async move |server: Server| {
+                let status = server.get_status().await.unwrap();
+                if status.waiting_logs.iter().any(|log| log.owner == owner) {
+                    server.declare_server_lost(&owner).await.unwrap();
+                }
+            };
+            cluster.nodes[0].call(declare).await;
         }
+        expect_eight_recovered_volumes(cluster).await;
     });
 }
 

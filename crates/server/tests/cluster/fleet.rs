@@ -499,13 +499,26 @@ fn create_saturated_fleet() -> Fleet {
 
 /// Half of the commits that complete in the outage's window were scheduled during the outage. So the
 /// median is small only if the commits catch up soon.
+fn expect_low_median(outcomes: &[Outcome], seed: u64) {
+    let median_ms = outcomes[2].latencies.get_percentile_ms(50.0);
+    assert!(median_ms < 10_000.0, "the median commit took {median_ms} ms in seed {seed}");
+}
+
+#[test]
+#[ignore = "takes about two hours"]
+fn most_commits_catch_up_on_shards_that_an_outage_has_saturated() {
+    for seed in 0..256 {
+        let check = |outcomes: &[Outcome]| expect_low_median(outcomes, seed);
+        create_saturated_fleet().run_seeded_events(seed, &SATURATION_EVENTS, check);
+    }
+}
+
 #[test]
 fn commits_and_leases_recover_on_shards_that_an_outage_has_saturated() {
     for seed in SEED..SEED + 3 {
         create_saturated_fleet().run_seeded_events(seed, &SATURATION_EVENTS, |outcomes| {
             assert!(outcomes.iter().all(|outcome| outcome.fenced_count == 0));
-            let median_ms = outcomes[2].latencies.get_percentile_ms(50.0);
-            assert!(median_ms < 10_000.0, "the median commit took {median_ms} ms in seed {seed}");
+            expect_low_median(outcomes, seed);
         });
     }
 }

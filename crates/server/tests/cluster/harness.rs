@@ -27,6 +27,8 @@ use crate::backups::BackupBucket;
 
 pub const BLOCK_BYTES: u32 = 4096;
 pub const VOLUME_BYTES: u64 = 1 << 30;
+/// A commit of this size exceeds the default `large_commit_bytes`, so it needs a segment.
+pub const SEGMENT_COMMIT_BYTES: usize = 6 << 20;
 const STORE_LATENCY: Duration = Duration::from_millis(50);
 /// A confirmation by the store starts within 20 ms. It is also the fallback for a silent peer.
 pub const STORE_CONFIRMATION_TIME: Duration =
@@ -310,6 +312,12 @@ impl Cluster {
     pub fn kill_node(&self, index: usize) {
         self.nodes[index].process.crash();
         self.network.close_sockets(&self.nodes[index].name);
+    }
+
+    /// Leaves nothing for a warm-up or a peer's fetch to transfer from server `index`.
+    pub async fn restart_with_empty_cache(&mut self, index: usize) {
+        self.kill_node(index);
+        self.nodes[index] = self.start_node(index).await;
     }
 
     /// Blocks or restores the traffic between two servers.

@@ -51,7 +51,6 @@ fn cold_read_does_not_wait_behind_the_cold_reads_of_another_volume() {
     // With one block in each segment, each read needs its own GET.
     let configure = |config: &mut ServerConfig| {
         config.object_cache.segment_bytes = 1;
-        config.object_cache.max_warm_up_bytes = 0;
         config.engine.commit_mode = snapdisk_volume::CommitMode::CheckpointPerFlush;
     };
     // A confirmation starts up to 20 ms after the read's own GET.
@@ -64,9 +63,11 @@ fn cold_read_does_not_wait_behind_the_cold_reads_of_another_volume() {
                 client.write(0, create_data(1, block_count * 4096)).await.unwrap();
                 client.flush().await.unwrap();
             }
+            cluster.restart_with_empty_cache(0).await;
             for name in ["v0", "v1"] {
                 cluster.move_volume(name, 0, 1).await;
             }
+            cluster.sleep(3.0).await;
             let reader = cluster.connect(1, "v1").await;
             reader.read(0, BLOCK_BYTES).await.unwrap();
             let connections =

@@ -208,13 +208,13 @@ async fn block_volume_objects(cluster: &Cluster, node: &Node) {
 
 #[test]
 fn server_with_a_broken_path_to_one_shard_takes_no_volumes_until_it_returns() {
-    run_configured_cluster(3, disable_large_commits, async |cluster| {
+    run_cluster(3, async |cluster| {
         let mut clients = cluster.connect_new_volumes(0, 2).await;
         let other_load = Load::start(&cluster.runtime, cluster.connect(1, "v1").await, 0);
         block_volume_objects(cluster, &cluster.nodes[0]).await;
         let client = clients.remove(0);
-        let commit =
-            futures::future::try_join(client.write(0, vec![1; 2 << 20].into()), client.flush());
+        let write = client.write(0, vec![1; SEGMENT_COMMIT_BYTES].into());
+        let commit = futures::future::try_join(write, client.flush());
         cluster.sleep(35.0).await;
         assert_ne!(cluster.get_owner_name("v1").await.unwrap(), "server-0");
         // The volume that it could move has kept its connection.

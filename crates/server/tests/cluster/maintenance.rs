@@ -135,6 +135,21 @@ fn owned_and_ownerless_volumes_get_scheduled_snapshots_that_expire() {
             let times = Vec::from_iter(snapshots.iter().map(|it| it.created_at_unix_seconds));
             assert!(times.len() == 3 || times.len() == 4 && times[3] - times[0] < 30, "{times:?}");
         }
+        // Just after a run, the snapshots of the last 30 s remain, and no others.
+        for name in ["v0", "idle"] {
+            let list_times = async || {
+                let manifest = cluster.read_manifest(name).await;
+                Vec::from_iter(
+                    manifest.iterate_visible_snapshots().map(|it| it.created_at_unix_seconds),
+                )
+            };
+            let mut expected = list_times().await;
+            cluster.wait_until(async || list_times().await.last() > expected.last()).await;
+            let times = list_times().await;
+            let newest = *times.last().unwrap();
+            expected.retain(|time| newest - time < 30);
+            assert_eq!(times, [expected, vec![newest]].concat(), "{name}");
+        }
     });
 }
 

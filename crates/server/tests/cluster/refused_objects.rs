@@ -4,25 +4,21 @@ use std::time::Duration;
 
 use snapdisk_emulator::FaultConfig;
 use snapdisk_nbd::{Client, ClientError, ErrorCode};
-use snapdisk_server::ServerConfig;
 use snapdisk_store::Operation;
 
 use crate::damaged_restore::create_snapshot;
-use crate::harness::{BLOCK_BYTES, Cluster, create_block, run_configured_cluster};
+use crate::harness::{BLOCK_BYTES, Cluster, create_block, get_write_back_name, run_cluster};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(600);
 
-fn disable_cache_transfers(config: &mut ServerConfig) {
-    config.object_cache.max_warm_up_bytes = 0;
-    config.object_cache.is_peer_fetch_enabled = false;
-}
-
 /// Returns clients of a volume and of its snapshot, whose first block no cache of their server has.
-async fn connect_cold_clients(cluster: &Cluster) -> [Client; 2] {
+async fn connect_cold_clients(cluster: &mut Cluster) -> [Client; 2] {
     let client = cluster.connect_new_volumes(0, 1).await.remove(0);
     client.write(0, create_block(1)).await.unwrap();
     create_snapshot(cluster, "a").await;
+    cluster.restart_with_empty_cache(0).await;
     cluster.move_volume("v0", 0, 1).await;
+    let client = cluster.connect(0, &get_write_back_name(&cluster.read_manifest("v0").await)).await;
     [client, cluster.connect(1, "v0@a").await]
 }
 
@@ -38,7 +34,7 @@ fn reject_reads(cluster: &Cluster, key_substring: &str) {
 
 #[test]
 fn read_of_a_permanently_refused_object_fails() {
-    run_configured_cluster(2, disable_cache_transfers, async |cluster| {
+    run_cluster(2, async |cluster| {
         let [client, snapshot] = connect_cold_clients(cluster).await;
         reject_reads(cluster, "/segments/");
         let start = cluster.runtime.now();
@@ -56,7 +52,7 @@ fn read_of_a_permanently_refused_object_fails() {
 
 #[test]
 fn read_outlasts_the_rejection_of_all_objects_of_its_volume() {
-    run_configured_cluster(2, disable_cache_transfers, async |cluster| {
+    run_cluster(2, async |cluster| {
         let clients = connect_cold_clients(cluster).await;
         reject_reads(cluster, "volumes/");
         let reads = clients.each_ref().map(|client| client.read(0, BLOCK_BYTES));
@@ -71,10 +67,13 @@ fn read_outlasts_the_rejection_of_all_objects_of_its_volume() {
 /// As when the shard of the source rejects all requests, and the shard of the fork serves them.
 #[test]
 fn read_of_a_fork_outlasts_the_rejection_of_all_objects_of_its_source() {
-    run_configured_cluster(2, disable_cache_transfers, async |cluster| {
+    run_cluster(2, async |cluster| {
         let source = cluster.create_volume("v0").await.id;
         cluster.write_block("v0", 0, 1).await;
         cluster.fork_volume("v0", "fork").await;
+        for index in 0..2 {
+            cluster.restart_with_empty_cache(index).await;
+        }
         reject_reads(cluster, &format!("volumes/{source}/"));
         let client = cluster.connect(1, "fork").await;
         let mut read = Box::pin(client.read(0, BLOCK_BYTES));

@@ -96,6 +96,22 @@ fn connections_and_unflushed_writes_survive_changes_of_the_class() {
     });
 }
 
+/// Only a volume with several connections waits for the store's date.
+#[test]
+fn first_commit_of_a_sole_connection_after_a_change_to_replicated_skips_the_store() {
+    run_configured_cluster(3, use_separate_domains, async |cluster| {
+        let client = cluster.connect_new_volumes(0, 1).await.remove(0);
+        for (request_id, class) in (10..).zip([Replicated, Store, Replicated]) {
+            client.write(0, create_block(request_id)).await.unwrap();
+            set_durability(cluster, request_id, "v0", class).await;
+            assert_eq!(client.read(0, BLOCK_BYTES).await.unwrap(), create_block(request_id));
+            wait_for_peers(cluster, 0).await;
+            let latency = measure_commit(cluster, &client).await;
+            assert_eq!(latency < STORE_ROUND_TRIP, class == Replicated, "{class}: {latency:?}");
+        }
+    });
+}
+
 #[test]
 fn log_commits_through_the_store_until_a_third_failure_domain_joins() {
     let configure = |config: &mut ServerConfig| {

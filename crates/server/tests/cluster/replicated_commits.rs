@@ -184,24 +184,23 @@ fn commits_continue_in_a_store_outage_beyond_the_write_buffer() {
 
 #[test]
 fn bulk_batch_is_streamed_in_a_store_outage() {
-    let configure = |config: &mut ServerConfig| {
-        use_separate_domains(config);
-        disable_large_commits(config);
-    };
-    run_configured_cluster(3, configure, async |cluster| {
-        let client = connect_volume(cluster).await;
-        set_store_unavailable(cluster, true);
-        client.write(0, create_content(512).into()).await.unwrap();
-        client.flush().await.unwrap();
-        assert_eq!(cluster.get_event_count("bulk_batch_streamed"), 1);
-        verify_blocks(&client, 512).await;
-        set_store_unavailable(cluster, false);
-        cluster
-            .wait_until(async || cluster.read_manifest(VOLUME).await.covered_sequence.0 > 0)
-            .await;
-        cluster.kill_node(0);
-        verify_takeover(cluster, 1, 512).await;
-    });
+    // Only the second size exceeds the limit of a large commit.
+    for (block_count, bulk_batch_count) in [(512, 0), (21 * 256, 1)] {
+        run_configured_cluster(3, use_separate_domains, async |cluster| {
+            let client = connect_volume(cluster).await;
+            set_store_unavailable(cluster, true);
+            client.write(0, create_content(block_count).into()).await.unwrap();
+            client.flush().await.unwrap();
+            assert_eq!(cluster.get_event_count("bulk_batch_streamed"), bulk_batch_count);
+            verify_blocks(&client, block_count).await;
+            set_store_unavailable(cluster, false);
+            cluster
+                .wait_until(async || cluster.read_manifest(VOLUME).await.covered_sequence.0 > 0)
+                .await;
+            cluster.kill_node(0);
+            verify_takeover(cluster, 1, block_count).await;
+        });
+    }
 }
 
 #[test]

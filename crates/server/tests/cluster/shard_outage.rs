@@ -212,6 +212,31 @@ fn move_at_the_start_of_an_outage(phase_seconds: f64, write_delay_seconds: f64) 
 }
 
 #[test]
+fn move_at_the_start_of_an_outage_of_the_logs_shard_ends_without_that_shard() {
+    for phase_seconds in [0.0, 0.17, 0.33] {
+        run_for_each_shard(async |cluster, shard_index| {
+            cluster.sleep(phase_seconds).await;
+            let mut manifest = cluster.create_volume("v").await;
+            while get_volume_shard(cluster, &manifest) == shard_index {
+                manifest = cluster.create_volume(&format!("v{}", manifest.id)).await;
+            }
+            let client = cluster.connect(0, &get_write_back_name(&manifest)).await;
+            start_outage(cluster, shard_index);
+            let read = client.send(Request::new(Command::Read, 0, 4096), Bytes::new());
+            cluster.sleep(0.1).await;
+            let move_and_commit = async {
+                cluster.move_volume(&manifest.name, 0, 1).await;
+                read.await.unwrap();
+                client.write(0, create_block(1)).await.unwrap();
+                client.flush().await.unwrap();
+            };
+            let result = cluster.runtime.timeout(MAX_STALL, move_and_commit).await;
+            result.expect("the move waits for the failed shard");
+        });
+    }
+}
+
+#[test]
 fn fenced_server_rejoins_while_another_shard_is_down() {
     run_for_each_shard(async |cluster, shard_index| {
         if cluster.store.get_shard_index("cluster/members/") == shard_index {

@@ -207,6 +207,28 @@ fn shorter_lease_of_a_later_owner_refuses_no_request() {
 }
 
 #[test]
+fn owner_without_peers_and_store_serves_no_read_and_requests_of_that_time_are_refused() {
+    for call in CALLS {
+        run_cluster(3, async |cluster| {
+            let client = cluster.connect(0, &write_without_flush(cluster).await).await;
+            cluster.sleep(1.0).await;
+            client.write(0, create_block(2)).await.unwrap();
+            let started_at = cluster.runtime.now();
+            cluster.nodes[0]
+                .set_store_faults(FaultConfig { error_probability: 1.0, ..Default::default() });
+            (1..3).for_each(|index| cluster.set_link_blocked(0, index, true));
+            let read = client.read(0, BLOCK_BYTES);
+            let _successor = cluster.connect(2, "v0").await;
+            let age = cluster.runtime.now() - started_at;
+            let context = RequestContext { age, ..RequestId(1).into() };
+            assert_eq!(send_call(cluster, 1, call, context).await, REFUSAL);
+            let result = cluster.runtime.timeout(Duration::from_secs(5), read).await;
+            assert!(!matches!(result, Ok(Ok(_))), "the partitioned owner answered a read");
+        });
+    }
+}
+
+#[test]
 fn request_that_starts_while_a_partitioned_owner_serves_is_refused() {
     let configure = |config: &mut ServerConfig| {
         config.engine.lease_duration = Duration::from_secs(4);
@@ -909,7 +931,11 @@ fn replace_first_of_three_servers(config: &mut ServerConfig) {
     }
 }
 
-fn check_snapshot_through_replacement(is_acquisition_recent: bool) {
+/// `scenario` gets a connection to a `replicated` volume, whose owner has just lost the store.
+fn run_with_replaced_owner(
+    is_acquisition_recent: bool,
+    scenario: impl AsyncFn(&mut Cluster, snapdisk_nbd::Client),
+) {
     let configure = |config: &mut ServerConfig| {
         config.cluster.failure_domain = Some(config.name.clone());
         replace_first_of_three_servers(config);
@@ -937,11 +963,51 @@ fn check_snapshot_through_replacement(is_acquisition_recent: bool) {
             client.flush().await.unwrap();
         }
         let faults = FaultConfig { is_unavailable: true, ..FaultConfig::default() };
-        cluster.nodes[0].set_store_faults(faults.clone());
+        cluster.nodes[0].set_store_faults(faults);
+        scenario(cluster, client).await;
+    });
+}
+
+/// The owner writes until its peers' takeover ends that, and a request follows one of those writes.
+#[test]
+fn snapshot_through_a_replacement_that_races_with_the_takeover_lacks_no_write() {
+    let acknowledged_count = std::cell::Cell::new(0);
+    for delay_index in 0..16 {
+        run_with_replaced_owner(delay_index % 2 == 0, async |cluster, client| {
+            cluster.nodes.push(cluster.start_node(3).await);
+            cluster.sleep(f64::from(delay_index) * 0.07).await;
+            let write = client.write(0, create_block(2));
+            let result = cluster.runtime.timeout(Duration::from_millis(200), write).await;
+            if !matches!(result, Ok(Ok(_))) {
+                return;
+            }
+            acknowledged_count.set(acknowledged_count.get() + 1);
+            let create_snapshot = async {
+                let attempt = create_observed_attempt(cluster, 3, 1).await;
+                send_call(cluster, 3, Call::Snapshot, attempt).await
+            };
+            let kill_owner = async {
+                cluster.sleep(0.15).await;
+                cluster.kill_node(0);
+            };
+            let (result, ()) = futures::join!(create_snapshot, kill_owner);
+            if result != REFUSAL {
+                result.unwrap();
+                let block = cluster.connect(1, "v0@copy-1").await.read(0, BLOCK_BYTES).await;
+                expect_fresh_block(&block.unwrap(), 2, 1, "a snapshot lacks an acknowledged write");
+            }
+        });
+    }
+    println!("{} of 64 writes were acknowledged", acknowledged_count.get());
+    assert!(acknowledged_count.get() >= 8);
+}
+
+fn check_snapshot_through_replacement(is_acquisition_recent: bool) {
+    run_with_replaced_owner(is_acquisition_recent, async |cluster, client| {
         // Otherwise the peers' takeover races with the owner's last write.
         let log = cluster.read_manifest("v0").await.owner.unwrap().log;
         let key_substring = snapdisk_format::keys::get_log_state_key(log);
-        let faults = FaultConfig { key_substring, ..faults };
+        let faults = FaultConfig { key_substring, is_unavailable: true, ..FaultConfig::default() };
         cluster.nodes[1..3].iter().for_each(|peer| peer.set_store_faults(faults.clone()));
         cluster.nodes.push(cluster.start_node(3).await);
         cluster.sleep(1.0).await;

@@ -125,6 +125,10 @@ fn deletion_of_listed_keys_costs_few_requests() {
         let (objects, earlier_count) = join(store.list_all("a/b/", None), delete_keys).await;
         let objects = objects.unwrap();
         assert!(objects.iter().map(|object| &object.key).eq(&keys[..objects.len().max(1)]));
+        // Only the pages of three keys that were requested before the deletion's end have deleted keys.
+        assert!(objects.len() as u64 <= (earlier_count - u64::from(page_count)) * 3);
+        let remaining = store.list_all("a/b/", None).await.unwrap();
+        assert!(remaining.iter().map(|object| &object.key).eq(&keys[..1]));
         let request_count = get_request_count() - earlier_count;
         assert!(request_count <= 16, "{request_count} LIST requests followed the deletion");
     });

@@ -46,10 +46,9 @@ fn flush_and_commit_record_share_one_wait() {
 
 #[test]
 fn flush_that_waited_for_a_segment_gets_its_entry_at_once() {
-    run_test(async |mut fixture| {
-        fixture.config.large_commit_bytes = 0;
+    run_test(async |fixture| {
         let commit = async |session: &Session| {
-            try_write(session, 0, 2 << 20, 7, None).await.unwrap();
+            try_write(session, 0, 6 << 20, 7, None).await.unwrap();
             session.flush().await.unwrap();
         };
         let wait = measure_longest_commit(&fixture, commit).await - LATENCY * 2;

@@ -97,10 +97,14 @@ fn damaged_map_holds_no_log_and_loses_no_write() {
 
 #[test]
 fn damaged_block_in_a_closed_log_keeps_only_that_log() {
+    [true, false].into_iter().for_each(check_damaged_block_in_closed_log);
+}
+
+fn check_damaged_block_in_closed_log(has_cache: bool) {
     run_test(async |mut fixture| {
-        // The takeover's warm-up would otherwise cache the block before its entry is removed.
-        fixture.storage_config =
-            ObjectCacheConfig { memory_cache_bytes: 0, ..fixture.storage_config };
+        if !has_cache {
+            fixture.storage_config.memory_cache_bytes = 0;
+        }
         let first = fixture.start_server("a").await;
         save_block(&first.open_session(VOLUME, PLAIN).await, 0, 1).await;
         // A renewal lists the volume in the log state, since the fixture has no volume index.
@@ -111,7 +115,11 @@ fn damaged_block_in_a_closed_log_keeps_only_that_log() {
         save_block(&session, 1, 2).await;
         fixture.runtime.sleep(CLEANUP_DURATION).await;
         assert_eq!(fixture.list_log_entries(second.get_log()), [""; 0]);
-        assert!(matches!(read_range(&session, 0, 1).await, Err(VolumeError::Object(_))));
+        // The takeover's warm-up can cache the block before its entry is removed.
+        match read_range(&session, 0, 1).await {
+            Ok(data) => assert!(has_cache && data == [1][..], "{data:?}"),
+            Err(error) => assert!(matches!(error, VolumeError::Object(_)), "{error}"),
+        }
         assert_eq!(fixture.list_dependents(first.get_log()).await, [VOLUME]);
 
         fixture.restore_object(&key, entry).await;

@@ -80,11 +80,10 @@ fn large_batch_is_a_segment_above_the_limit_or_without_a_flush() {
 
 #[test]
 fn bulk_write_is_uploaded_once() {
-    run_test(async |mut fixture| {
-        fixture.config.large_commit_bytes = 0;
+    run_test(async |fixture| {
         let server = fixture.start_server("a").await;
         let session = server.open_session(VOLUME, PLAIN).await;
-        try_write(&session, 0, 4 << 20, 7, None).await.unwrap();
+        try_write(&session, 0, 6 << 20, 7, None).await.unwrap();
         session.flush().await.unwrap();
         let statistics = server.engine.get_statistics();
         assert!(statistics.log_bytes < statistics.bulk_bytes / 4, "{statistics:?}");
@@ -95,7 +94,7 @@ fn bulk_write_is_uploaded_once() {
             .unwrap();
         assert!(fixture.objects.get_stored_bytes() < statistics.bulk_bytes * 3 / 2);
         let session = fixture.replace_server(&server).await.open_session(VOLUME, PLAIN).await;
-        assert_eq!(read_range(&session, 0, 4 << 20).await.unwrap(), vec![7; 4 << 20]);
+        assert_eq!(read_range(&session, 0, 6 << 20).await.unwrap(), vec![7; 6 << 20]);
     });
 }
 

@@ -293,13 +293,15 @@ async fn previous_release_can_be_the_source_but_not_a_server() {
     assert!(!source.process.wait_for_exit().await.success());
 }
 
-#[tokio::test]
-async fn migrations_are_cancelled_and_completed_on_a_server_of_format_4() {
+/// Returns the source of a migration whose first write was dropped while the only server was paused.
+/// That server is still paused, and may have the request for the handover in its socket.
+async fn cancel_migration_on_format_4() -> (Cluster, Attachment, Attachment) {
     let mut cluster = Cluster::start(0).await;
     cluster.add_server_of_release(Some("snapdisk-format-4")).await;
     cluster.create_volume(VOLUME, 1 << 30).await;
-    let _source = attach_volume(&cluster, "work --socket source").await;
-    let mut cancelled = attach_volume(&cluster, "work --socket cancelled --incoming").await;
+    let source = attach_volume(&cluster, "work --socket source").await;
+    write_chunk(&source.connect_client().await, 0, 1).await;
+    let cancelled = attach_volume(&cluster, "work --socket cancelled --incoming").await;
     let client = cancelled.connect_client().await;
     cluster.servers[0].process.pause();
     let write = client.write(0, vec![9; SECTOR_BYTES].into());
@@ -309,18 +311,37 @@ async fn migrations_are_cancelled_and_completed_on_a_server_of_format_4() {
         cancelled.process.read_stderr().contains("before the handover")
     })
     .await;
-    cluster.servers[0].process.resume();
-    assert!(cancelled.process.terminate().await.success());
+    (cluster, source, cancelled)
+}
 
-    // The server had received the request for that handover, so either gateway may have kept `work`.
-    cluster.create_volume("next", 1 << 30).await;
-    let mut source = attach_volume(&cluster, "next --socket next").await;
-    write_chunk(&source.connect_client().await, 0, 1).await;
-    let incoming = attach_volume(&cluster, "next --socket incoming --incoming").await;
+#[tokio::test]
+async fn migrations_are_cancelled_and_completed_on_a_server_of_format_4() {
+    let (mut cluster, mut source, mut cancelled) = cancel_migration_on_format_4().await;
+    // The request for the handover is lost with the process.
+    cluster.servers[0].process.kill();
+    cluster.servers[0].restart().await;
+    let source_client = source.connect_client().await;
+    expect_chunk(&source_client, 0, 1).await;
+    assert!(cancelled.process.terminate().await.success());
+    write_chunk(&source_client, 2, 3).await;
+
+    let incoming = attach_volume(&cluster, "work --socket incoming --incoming").await;
     let client = incoming.connect_client().await;
     write_chunk(&client, 1, 2).await;
     expect_chunk(&client, 0, 1).await;
+    expect_chunk(&client, 2, 3).await;
     assert!(source.process.wait_for_exit().await.success());
+}
+
+/// The server may grant that request, so either gateway can end with the attachment.
+#[tokio::test]
+async fn request_of_a_cancelled_migration_changes_no_data_on_a_server_of_format_4() {
+    let (mut cluster, mut source, mut cancelled) = cancel_migration_on_format_4().await;
+    cluster.servers[0].process.resume();
+    assert!(cancelled.process.terminate().await.success());
+    assert!(source.process.terminate().await.success());
+    let next = attach_volume(&cluster, "work --socket next --force").await;
+    expect_chunk(&next.connect_client().await, 0, 1).await;
 }
 
 #[tokio::test]

@@ -19,6 +19,7 @@ const WRITTEN_RANGE_BYTES: u64 = 64 << 20;
 async fn start_cluster(server_count: usize) -> Cluster {
     Cluster::start_with_options(ClusterOptions {
         server_count,
+        has_replicas: server_count > 1,
         store_latency: Duration::from_millis(50),
         server_arguments: ["--lease-duration=10s", "--disk-cache=0"].map(String::from).into(),
         server_config: format!("memory_limit = '{LIMIT_MIB}MiB'"),
@@ -45,6 +46,14 @@ async fn transfer_data(client: Client, range_index: u64, data: Bytes) {
         client.flush().await.unwrap();
         let result = client.read(draw_offset(), step as u32).await.unwrap();
         assert!(result == data || result == vec![0; data.len()]);
+    }
+}
+
+/// Unlike a read of stored data, a `replicated` commit continues in an outage.
+async fn commit_data(client: Client, range_index: u64, data: Bytes) {
+    for offset in (0..WRITTEN_RANGE_BYTES / 2).step_by(data.len()).cycle() {
+        client.write(range_index * WRITTEN_RANGE_BYTES + offset, data.clone()).await.unwrap();
+        client.flush().await.unwrap();
     }
 }
 
@@ -80,6 +89,37 @@ async fn mixed_load_and_a_store_outage_stay_below_the_limit() {
     let metrics = server.get_metrics().await;
     assert!(metrics.contains(&format!("snapdisk_memory_limit_bytes {}", LIMIT_MIB << 20)));
     assert!(metrics.contains("snapdisk_memory_used_bytes{budget=\"reads\"}"));
+}
+
+/// The owner evicts the writes of the outage to its replicas, and reads them back for their upload.
+#[tokio::test]
+async fn large_replicated_writes_in_a_store_outage_stay_below_the_limit() {
+    let cluster = start_cluster(3).await;
+    let mut clients = JoinSet::new();
+    for (index, length) in [960 << 10, 8 << 20, 32 << 20].repeat(2).into_iter().enumerate() {
+        let command = format!("volume create volume-{index} --size 1G --durability replicated");
+        let volume = cluster.run_cli_json(&command).await;
+        let (export_name, data) =
+            (volume["export_name"].as_str().unwrap(), create_random_data(length));
+        // The first connection makes its server the owner, and the last one is forwarded.
+        for (range_index, server_index) in (0..).zip([0, 0, 1]) {
+            let client = connect_nbd(&cluster.servers[server_index], export_name).await.unwrap();
+            match range_index {
+                0 => clients.spawn(transfer_data(client, range_index, data.clone())),
+                _ => clients.spawn(commit_data(client, range_index, data.clone())),
+            };
+        }
+    }
+    cluster.servers[0].wait_for_replica_set().await;
+    // The largest batches reach the replicas only once the lease has expired.
+    for (is_unavailable, seconds) in [(false, 3), (true, 16), (false, 12)] {
+        cluster
+            .set_store_faults(json!({"latency": "50ms", "is_unavailable": is_unavailable}))
+            .await;
+        sleep(Duration::from_secs(seconds)).await;
+        assert!(clients.try_join_next().is_none(), "a client has failed");
+        cluster.servers.iter().for_each(check_peak_memory);
+    }
 }
 
 /// Each connection keeps requests in its own budget, and unread ones in its buffer.

@@ -157,6 +157,18 @@ fn recent_moves_of_the_cluster_reduce_a_batch() {
 }
 
 #[test]
+fn recent_moves_of_the_cluster_reduce_a_batch_of_surplus_volumes_at_half_that_count() {
+    let candidates = create_candidates(&[0.001; 40]);
+    for (recent_move_count, expected) in [(0, 8), (4, 4), (5, 0)] {
+        let mut targets = create_servers(15, 20, 0.02);
+        for target in &mut targets {
+            target.load.as_mut().unwrap().recent_move_count = recent_move_count;
+        }
+        assert_eq!(create_planner(&candidates, PUNCTUAL, targets).plan_moves().len(), expected);
+    }
+}
+
+#[test]
 fn congested_shard_blocks_a_move_unless_a_target_has_its_log_there() {
     let mut candidates = create_candidates(&[0.001; 2]);
     (candidates[0].congested_shard, candidates[1].congested_shard) = (Some(1), Some(0));

@@ -183,3 +183,25 @@ fn fork_of_a_live_volume_that_is_backed_up_after_it_shares_its_blocks() {
         assert!(bytes < FULL_BYTES / 8, "the backup has copied the fork's source again");
     });
 }
+
+/// A limit of the fault model: the revocation was only in the lost bucket.
+#[test]
+#[should_panic(expected = "a revoked credential works in the restored cluster")]
+fn credential_that_was_revoked_after_the_last_backup_stays_revoked() {
+    run_cluster(1, async |cluster| {
+        let revoke = async |cluster: &Cluster, name| {
+            let revoke_credentials = to_names(&[name]);
+            let request = UpdateSettingsRequest { revoke_credentials, ..Default::default() };
+            update_settings(cluster, request).await;
+        };
+        cluster.create_volume("a").await;
+        revoke(cluster, "earlier").await;
+        cluster.back_up_all().await;
+        revoke(cluster, "later").await;
+        cluster.replace_cluster().await;
+        cluster.restore_as(1, "a", "a").await;
+        let names = read_settings(cluster).await.revoked_credentials;
+        assert!(names != ["earlier"], "a revoked credential works in the restored cluster");
+        assert_eq!(names, ["earlier", "later"]);
+    });
+}

@@ -86,6 +86,20 @@ fn late_duplicate_of_an_applied_or_a_refused_request_changes_nothing() {
     });
 }
 
+/// An outage is no refusal, so the client repeats its request.
+#[test]
+fn late_duplicate_of_a_request_that_met_an_outage_changes_nothing() {
+    run_cluster(1, async |cluster| {
+        let faults = FaultConfig { is_unavailable: true, ..Default::default() };
+        cluster.backup_bucket.faults.set_config(faults);
+        assert!(set_keep(cluster, 1, Some(1)).await.unwrap_err().is_retryable());
+        cluster.backup_bucket.set_latency(LATENCY);
+        for (id, keep, expected) in [(1, 1, 1), (2, 28, 28), (1, 1, 28)] {
+            assert_eq!(set_keep(cluster, id, Some(keep)).await, Ok(Some(expected)));
+        }
+    });
+}
+
 #[test]
 fn slow_backup_does_not_set_back_the_time_of_the_last_one() {
     run_cluster(1, async |cluster| {

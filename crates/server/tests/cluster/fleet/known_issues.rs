@@ -4,7 +4,9 @@ use std::cell::Cell;
 
 use snapdisk_api::DurabilityClass;
 
-use super::{Event, Fleet, SATURATION_EVENTS, create_large_fleet, create_saturated_fleet};
+use super::{
+    Event, Fleet, SATURATION_EVENTS, create_large_fleet, create_saturated_fleet, expect_low_median,
+};
 
 #[test]
 #[should_panic(expected = "commits stayed slow after the outage of 30 s")]
@@ -19,15 +21,13 @@ fn commits_end_soon_after_an_outage_of_slow_shards() {
         shard_count: 2,
         shard_bytes_per_second: 930_000,
     };
-    // One run in eight has a commit of over 5 s before the outage, so the outage's effect is unknown.
-    let (skipped_count, longest_ms) = (Cell::new(0), Cell::new(0.0_f64));
+    // One run in eight has a commit of over 5 s before the outage.
+    let (overloaded_count, longest_ms) = (Cell::new(0), Cell::new(0.0_f64));
     for seed in 1..=8 {
         fleet.run_seeded_events(seed, &[Event::Wait(30), Event::StoreOutage], |outcomes| {
             let [normal_ms, max_ms] =
                 [0, 1].map(|it| outcomes[it].latencies.get_percentile_ms(100.0));
-            if normal_ms > 5000.0 {
-                return skipped_count.set(skipped_count.get() + 1);
-            }
+            overloaded_count.set(overloaded_count.get() + u32::from(normal_ms > 5000.0));
             let seconds = outcomes[1].settled_seconds;
             assert!(
                 seconds <= 45,
@@ -38,13 +38,17 @@ fn commits_end_soon_after_an_outage_of_slow_shards() {
     }
     let max_ms = longest_ms.get();
     assert!(max_ms <= 35_000.0, "a commit outlasted the outage of 30 s: {max_ms} ms");
-    assert!(skipped_count.get() < 4, "the shards are too slow for the load in half of the seeds");
+    assert!(
+        overloaded_count.get() < 4,
+        "the shards are too slow for the load in half of the seeds"
+    );
 }
 
 #[test]
 fn no_commit_starves_on_shards_that_an_outage_has_saturated() {
     for seed in 0..16 {
         create_saturated_fleet().run_seeded_events(seed, &SATURATION_EVENTS, |outcomes| {
+            expect_low_median(outcomes, seed);
             for outcome in &outcomes[2..] {
                 let max_ms = outcome.latencies.get_percentile_ms(100.0);
                 assert!(

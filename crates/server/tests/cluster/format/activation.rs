@@ -10,6 +10,7 @@ use snapdisk_api::{
 };
 use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_blockmap::object_cache::{ObjectCache, ObjectCacheConfig};
+use snapdisk_emulator::FaultConfig;
 use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord};
 use snapdisk_format::envelope::{Record, get_frame_version};
 use snapdisk_format::{FORMAT_VERSION, MIN_ACTIVE_FORMAT_VERSION, keys};
@@ -19,8 +20,8 @@ use snapdisk_store::{PutCondition, Store, StoreBackend, StoreConfig};
 use snapdisk_volume::{Engine, EngineConfig};
 
 use super::bucket::Bucket;
-use crate::early_takeover::replace_owner_behind_firewall;
-use crate::harness::{Cluster, create_block, run_configured_cluster};
+use crate::early_takeover::{refuse_connections, replace_owner_behind_firewall};
+use crate::harness::{Cluster, create_block, get_write_back_name, run_configured_cluster};
 use crate::settings::{add_node, shorten_settings_of_third_server};
 
 const OLD_ADDRESS: &str = "old";
@@ -157,6 +158,67 @@ fn shorter_lease_of_a_later_owner_refuses_no_request_during_an_upgrade() {
             cluster.nodes[2].call(create).await.unwrap();
         }
     });
+}
+
+/// An owner that refuses its peers' connections acknowledges writes until its takeover starts. One
+/// that is cut off from them and from the store stops at once.
+#[test]
+fn request_that_starts_while_a_partitioned_owner_serves_is_refused_during_an_upgrade() {
+    let configure = |config: &mut ServerConfig| {
+        configure_server(config);
+        config.engine.lease_duration = Duration::from_secs(4);
+    };
+    let versions = MIN_ACTIVE_FORMAT_VERSION..FORMAT_VERSION;
+    for (version, is_cut_off) in versions.flat_map(|version| [(version, false), (version, true)]) {
+        run_configured_cluster(0, configure, async |cluster| {
+            upload_layout(cluster, version).await;
+            let _old_server = add_old_member(cluster, &cluster.runtime, version, version).await;
+            for index in [0, 1, 3] {
+                cluster.nodes.push(cluster.start_node(index).await);
+            }
+            cluster.sleep(3.0).await;
+            assert_eq!(get_status(cluster).await.format_version, version);
+            create_volume(cluster, "v0").await;
+            let export_name = get_write_back_name(&cluster.read_manifest("v0").await);
+            let client = cluster.connect(0, &export_name).await;
+            cluster.sleep(2.0).await;
+            client.write(0, create_block(1)).await.unwrap();
+            if is_cut_off {
+                let faults = FaultConfig { error_probability: 1.0, ..FaultConfig::default() };
+                cluster.nodes[0].set_store_faults(faults);
+            }
+            for index in 1..3 {
+                match is_cut_off {
+                    true => cluster.set_link_blocked(0, index, true),
+                    false => refuse_connections(cluster, index),
+                }
+            }
+            let find_last_acknowledgement = async {
+                loop {
+                    let (now, write) = (cluster.runtime.now(), client.write(0, create_block(1)));
+                    let result = cluster.runtime.timeout(Duration::from_millis(200), write).await;
+                    if !matches!(result, Ok(Ok(_))) {
+                        return now;
+                    }
+                }
+            };
+            let (started_at, _) =
+                futures::join!(find_last_acknowledgement, cluster.connect(1, "v0"));
+            let age = cluster.runtime.now() - started_at;
+            println!("version {version}, is_cut_off {is_cut_off}: the request is {age:?} old");
+            let context = RequestContext { age, ..RequestId(1).into() };
+            let request = CreateSnapshotRequest { name: "saved".into() };
+            let create =
+                async |server: Server| server.volumes.create_snapshot(context, "v0", request).await;
+            let result = cluster.nodes[1].call(create).await;
+            let error = result.expect_err("a snapshot lacks an acknowledged write");
+            assert_eq!(error.code, ErrorCode::FailedPrecondition);
+            // Otherwise the takeover awaits the lease.
+            if version >= 4 && !is_cut_off {
+                assert!(age < Duration::from_millis(1800), "the takeover took {age:?}");
+            }
+        });
+    }
 }
 
 #[test]

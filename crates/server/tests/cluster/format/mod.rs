@@ -32,11 +32,18 @@ fn run_on_bucket(bucket: &Bucket, scenario: impl AsyncFn(&mut Cluster)) {
         bucket.upload(cluster).await;
         bucket::open_layout(cluster).await.unwrap();
         let node = cluster.start_node(writer::SERVER_COUNT).await;
-        let declare = declare_writers_lost(node.process.get_runtime(), node.server.clone());
-        drop(node.process.run_task(declare));
+        if has_peer_sets(bucket) {
+            let declare = declare_writers_lost(node.process.get_runtime(), node.server.clone());
+            drop(node.process.run_task(declare));
+        }
         cluster.nodes.push(node);
         scenario(cluster).await;
     });
+}
+
+/// A bucket without them must open without an operator.
+fn has_peer_sets(bucket: &Bucket) -> bool {
+    bucket.objects.keys().any(|key| key.ends_with("/peer-set"))
 }
 
 /// The hosts of the servers that wrote a bucket are gone, so no process can prove their exits.
@@ -71,7 +78,7 @@ async fn expect_content(cluster: &Cluster, export_name: &str, expected: &[u8]) {
     assert_eq!(first_wrong_offset, None, "{export_name}");
 }
 
-async fn detach_dead_gateway(cluster: &Cluster) {
+async fn detach_dead_gateway(cluster: &Cluster, bucket: &Bucket) {
     let get_volume = async |server: Server| server.volumes.get_volume("attached").await;
     let attachment = cluster.nodes[0].call(get_volume).await.unwrap().attachment.unwrap();
     assert_eq!(attachment.holder, GATEWAY_HOLDER);
@@ -80,7 +87,7 @@ async fn detach_dead_gateway(cluster: &Cluster) {
         server.volumes.detach_volume(snapdisk_api::RequestId(u64::MAX), "attached", request).await
     };
     while let Err(error) = cluster.nodes[0].call(detach.clone()).await {
-        assert!(error.message.contains("declare-lost"), "{error}");
+        assert!(has_peer_sets(bucket) && error.message.contains("declare-lost"), "{error}");
         cluster.sleep(1.0).await;
     }
 }
@@ -91,7 +98,7 @@ fn verify_bucket(bucket: &Bucket, version: u16) {
         Vec::from_iter(EXPORTS.into_iter().chain((version >= 2).then_some(REPLICATED_EXPORT)));
     run_on_bucket(bucket, async |cluster| {
         assert_eq!(run_check(cluster).await.problems, []);
-        detach_dead_gateway(cluster).await;
+        detach_dead_gateway(cluster, bucket).await;
 
         for &(export_name, patches) in &exports {
             expect_content(cluster, export_name, &apply_patches(patches)).await;
@@ -133,7 +140,7 @@ fn verify_sector_sizes(bucket: &Bucket) {
 
 fn verify_snapshot_hold(bucket: &Bucket) {
     run_on_bucket(bucket, async |cluster| {
-        detach_dead_gateway(cluster).await;
+        detach_dead_gateway(cluster, bucket).await;
         assert!(run_gc(cluster).await.unwrap().held_volumes.contains(HELD_VOLUME));
         let list =
             async |server: Server| server.volumes.list_holds(HELD_VOLUME, Default::default()).await;
@@ -173,7 +180,7 @@ fn verify_snapshot_leases(bucket: &Bucket) {
     run_on_bucket(bucket, async |cluster| {
         let has_segments = |prefix: &String| !cluster.objects.list_objects(prefix).is_empty();
         assert_eq!(segment_prefixes.each_ref().map(has_segments), [true, true]);
-        detach_dead_gateway(cluster).await;
+        detach_dead_gateway(cluster, bucket).await;
         for (error_seconds, expected) in [(0, [true, false]), (3600, [false, false])] {
             cluster.nodes[0].process.set_wall_clock_error(error_seconds);
             assert_eq!(run_gc(cluster).await.unwrap().problems, []);

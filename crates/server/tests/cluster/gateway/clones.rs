@@ -142,6 +142,31 @@ fn original_fails_once_a_lagging_clone_has_written_or_detached() {
     }
 }
 
+#[test]
+fn snapshot_in_a_failover_has_the_write_of_an_original_that_reconnects_before_its_clone() {
+    run_configured_cluster(2, disable_write_back, async |cluster| {
+        let original = Host::attach_volume(cluster, TestMemory::default()).await;
+        original.client.write(0, create_block(1)).await.unwrap();
+        original.client.flush().await.unwrap();
+        let clone = original.resume_copy(cluster, "clone").await.unwrap();
+        clone.process.pause();
+        original.client.write(0, create_block(2)).await.unwrap();
+        let started_at = cluster.runtime.now();
+        cluster.kill_node(0);
+        assert!(original.read_block(0).await == create_block(2));
+        clone.process.resume();
+        let age = cluster.runtime.now() - started_at;
+        let create_snapshot = async move |server: Server| {
+            let context = RequestContext { age, ..RequestId(1).into() };
+            let request = CreateSnapshotRequest { name: "saved".into() };
+            server.volumes.create_snapshot(context, "v0", request).await
+        };
+        cluster.nodes[1].call(create_snapshot).await.unwrap();
+        let block = cluster.connect(1, "v0@saved").await.read(0, BLOCK_BYTES).await.unwrap();
+        assert!(block == create_block(2));
+    });
+}
+
 /// A limit: nothing durable distinguishes the clone from a sole gateway without unsaved writes.
 #[test]
 #[should_panic(expected = "the snapshot lacks a write that only the other copy retains")]

@@ -26,7 +26,6 @@ fn run_without_compression(server_count: usize, scenario: impl AsyncFn(&mut Clus
         // A smaller cache would cause early checkpoints.
         config.object_cache.memory_cache_bytes = 2 << 30;
         config.engine.checkpoint_interval = Duration::from_secs(600);
-        disable_large_commits(config);
     };
     run_seed(0, server_count, 0, configure, scenario);
 }
@@ -387,7 +386,7 @@ fn read_beside_two_limited_volumes(length: u64) {
 fn refused_object_stalls_only_the_requests_that_need_it() {
     run_without_compression(3, async |cluster| {
         let clients = cluster.connect_new_volumes(0, 2).await;
-        clients[0].write(0, create_data(1, 4 * MIB)).await.unwrap();
+        clients[0].write(0, create_data(1, SEGMENT_COMMIT_BYTES as u64)).await.unwrap();
         clients[0].flush().await.unwrap();
         let prefix = get_segment_prefix(cluster.read_manifest("v0").await.id);
         let key = cluster.objects.list_objects(&prefix).remove(0).key;
