@@ -53,4 +53,4 @@ so the tests in virtual time omit the resume. A call without a trigger is still 
 
 `migrations_are_cancelled_and_completed_on_a_server_of_format_4` failed in 3 of 96 parallel runs. Its paused server has already received the request for the handover, and can grant it when it continues,
 as the manual says. The write is dropped either way, but the test expected the source to keep the volume. Ending the incoming gateway before the server continues still failed 3 of 169 runs.
-The completed migration now uses a second volume. **That is looser:** the test no longer writes through the source after the cancellation. Nobody else has checked this change.
+The completed migration then used a second volume, which was looser. [A review](review-of-tests-of-format-5.md) replaced that.

@@ -66,7 +66,7 @@ Three peers are still the default. If 15 random servers of 150 are lost, some se
 
 ## Mutations
 
-One of the seeds 0..163 detects each of the ten mutations in `peer-sets.toml`. These four survived the seeds 0..400, and are not in that table:
+One of the seeds 0..163 detects each of the ten mutations in `peer-sets.toml`. These four survived the seeds 0..400, and now have [directed tests](restored-fault-tests.md#the-four-mutations):
 
 | Mutation | Probable reason |
 |---|---|

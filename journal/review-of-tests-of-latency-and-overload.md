@@ -28,3 +28,17 @@ A model that wrote none of them read each change to an existing test, fixture, s
 | `commits_and_leases_recover_on_shards_that_an_outage_has_saturated` | The limit applies to three seeds of three instead of two | Stricter |
 | `most_commits_catch_up_on_shards_that_an_outage_has_saturated` (an ignored expected failure) | Deleted with its fix | **Partly replaced.** It ran 256 seeds for a failure of one seed in 60; the remaining test runs three |
 | `commits_end_soon_after_an_outage_of_slow_shards`, two more mutations | The same limit, asserted after the last seed; the mutations follow the source text | Yes |
+
+## What was restored
+
+By another model, which had written none of those changes. Each of these tests passed without a change of the product.
+
+| Verdict above | Now |
+|---|---|
+| Only a synthetic log exercises the filter. | `takeover_of_a_long_log_holds_no_record_that_a_checkpoint_covers` has 160,000 commits of a real server. A log below 8 MiB keeps its covered records by design. |
+| A stalling server beside unmeasured servers | That rule has left the planner: `no_server_is_slow_beside_servers_without_measurements`. |
+| The doubled inputs | `recent_moves_of_the_cluster_reduce_a_batch_of_surplus_volumes_at_half_that_count` has the original inputs, for the moves that keep the original limit. |
+| No test requires the wait after half of the volumes. | `load_change_discards_the_waits_but_not_the_stalls`. It does not cover the balancer's call of that function. |
+| No stalls of most servers | `stalls_of_most_servers_make_none_slow` |
+| 10 s of samples | `healthy_peer_that_starts_to_lag_is_an_outlier_within_about_two_seconds` has the original patterns. Two take 2 s as before. Stalls of 300 ms take 2.3 s, since two of them no longer suffice. |
+| Three seeds instead of 256 | 16 seeds have the limit in CI, and the ignored test is back. |
