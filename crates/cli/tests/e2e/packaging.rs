@@ -7,7 +7,8 @@ use tokio::time::timeout;
 
 use crate::bucket_copies::{read_objects, restore_bucket, stop_servers};
 use crate::harness::{
-    Cluster, HANG_TIMEOUT, PortRange, Process, get_repository, run_command, run_qemu_io, wait_until,
+    Cluster, CommandOutput, Guest, HANG_TIMEOUT, PortRange, Process, get_repository, run_command,
+    run_qemu_io, wait_until,
 };
 
 async fn receive_notification(socket: &UnixDatagram) -> String {
@@ -49,7 +50,9 @@ async fn packaged_server_starts_with_its_configuration_file_and_notifies_systemd
     extract.current_dir(directory).args(["--extract", package.trim(), "root"]);
     run_command(extract).await.expect_success();
     assert!(directory.join("root/lib/udev/rules.d/90-snapdisk-nbd.rules").is_file());
-    assert!(directory.join("root/usr/lib/snapdisk/prepare-shutdown").is_file());
+    for name in ["prepare-shutdown", "detach-at-shutdown"] {
+        assert!(directory.join("root/usr/lib/snapdisk").join(name).is_file(), "{name}");
+    }
 
     let ports = PortRange::reserve();
     let create_command = |arguments: &[&str]| {
@@ -92,6 +95,76 @@ async fn packaged_server_starts_with_its_configuration_file_and_notifies_systemd
     wait_for_notification().await;
     let uri = gateway.wait_for_line("nbd+unix").await;
     run_qemu_io(&uri, &["write -P 1 0 4k", "read -P 1 0 4k"]).await.expect_success();
+}
+
+/// Runs the package's `prerm` script. It prints the arguments of `systemctl` instead of running that.
+async fn run_removal_script(cluster: &Cluster) -> CommandOutput {
+    let script = std::fs::read_to_string(get_repository().join("packaging/debian/prerm")).unwrap();
+    let functions = concat!(
+        r#"systemctl() { echo "$@"; }; snapdisk() { "#,
+        env!("CARGO_BIN_EXE_snapdisk"),
+        r#" "$@"; }"#
+    );
+    let script = format!("{functions}\n{}", script.replace("/run/systemd/system", "/"));
+    let template = cluster.create_command(&[]);
+    let mut command = Command::new("sh");
+    command.args(["-c", &script, "prerm", "remove"]).current_dir(cluster.get_directory());
+    command.envs(template.get_envs().filter_map(|(key, value)| Some((key, value?))));
+    run_command(command).await
+}
+
+#[tokio::test]
+async fn removal_is_refused_beside_an_attachment_and_then_stops_the_agent() {
+    let cluster = Cluster::start(1).await;
+    cluster.create_volume("work", 1 << 20).await;
+    let command = cluster.create_command(&["attach", "work", "--socket", "s"]);
+    let mut gateway = Process::spawn("gateway", command);
+    gateway.wait_for_line("nbd+unix").await;
+    run_removal_script(&cluster).await.expect_failure("Detach these volumes");
+    assert!(gateway.terminate().await.success());
+    let calls = run_removal_script(&cluster).await.expect_success();
+    assert!(calls.contains("disable --now snapdisk-host.service"), "{calls}");
+}
+
+/// The test has the role of systemd, which sends SIGTERM to a stop command at the unit's timeout.
+#[tokio::test]
+async fn shutdown_in_an_outage_frees_the_devices_at_the_stop_timeout() {
+    let guest = Guest::boot().await;
+    let mut cluster = Cluster::start(1).await;
+    for name in ["first", "second"] {
+        cluster.create_volume(name, 64 << 20).await;
+    }
+    let address = &cluster.servers[0].nbd_address;
+    guest
+        .run_script(&format!(
+            r#"mkdir bin; printf '#!/bin/sh\necho stopping\n' >bin/systemctl; chmod +x bin/systemctl
+            setsid snapdisk attach first --device /dev/nbd0 --server {address} >device 2>gateway.log &
+            echo $! >gateway.pid
+            setsid snapdisk host serve --listen /run/api --server {address} &>agent.log &
+            echo $! >agent.pid
+            until curl -s --unix-socket /run/api http://agent/healthz && [[ -s device ]]; do sleep 0.1; done
+            curl -sSf --unix-socket /run/api -X PUT http://agent/v1/attachments/second -d '{{"device": "/dev/nbd1"}}'
+            for name in nbd0 nbd1; do mkfs.ext4 -q /dev/$name; mkdir $name; mount /dev/$name $name; done
+            sync; echo dirty | tee nbd0/file >nbd1/file"#
+        ))
+        .await;
+    cluster.servers[0].process.pause();
+    let command = get_repository().join("packaging/detach-at-shutdown");
+    guest
+        .run_script(&format!(
+            "PATH=$PWD/bin:$PATH
+            MAINPID=$(<gateway.pid) {command} /dev/nbd0 & first=$!
+            MAINPID=$(<agent.pid) {command} & second=$!
+            for name in nbd0 nbd1; do
+                until grep -q '[1-9]$' /sys/block/$name/inflight; do sleep 0.1; done
+            done
+            until grep -q '^SigCgt:.*[4-7c-f]...$' /proc/$first/status &&
+                grep -q '^SigCgt:.*[4-7c-f]...$' /proc/$second/status; do sleep 0.1; done
+            kill $first $second; wait $first; wait $second
+            umount nbd0 nbd1",
+            command = command.display()
+        ))
+        .await;
 }
 
 /// Replaces systemd's commands. The listing with index N is the file `jobs-N`, or else `jobs`.
