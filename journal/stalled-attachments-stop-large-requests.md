@@ -1,4 +1,4 @@
-# Stalled attachments stop the large requests of others (open)
+# Stalled attachments stop the large requests of others (partly open)
 
 **Found by** an independent test, by a model.
 
@@ -17,4 +17,9 @@ No rule of admission can keep both the limit and the isolation once one request 
 | Move unread replies to a file | It also leaves the writes. |
 | Split a request into parts of one share | It would end the bug. A reply would have to be streamed, and the rules for abandoned writes, which judge a write as a whole, would have to cover its parts. |
 
-**Test.** `stalled_large_requests_leave_memory_for_another_large_request` is expected to fail.
+**Partial fix.** Four stalled requests of 32 MiB sufficed to stop every request above a share. A further quarter of the reserve now admits only requests of up to 1/256 of the limit, which covers
+a kernel device's with the default limit. Stopping those takes at least 16 more stalled attachments. The cost is that a sixteenth of the limit, and not an eighth, then remains for the shares.
+Letting each request take a fraction of the free memory was rejected, since it leaves the shares almost nothing.
+
+**Tests.** `stalled_large_requests_leave_memory_for_another_large_request` failed before. `stalled_large_requests_leave_memory_for_the_largest_request` and
+`many_stalled_requests_leave_memory_for_a_medium_request` are expected to fail.

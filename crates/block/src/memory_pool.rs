@@ -5,7 +5,8 @@
 //! - An account may grow while it holds at most twice the free memory above the reserve. Busy
 //!   accounts therefore converge to equal sizes.
 //! - The reserve, a quarter of the limit, admits only accounts below an equal share of it.
-//! - Half of the reserve also admits one larger request of each empty account.
+//! - Half of the reserve also admits one larger request of each empty account. A further quarter
+//!   admits only one of medium size, so that a few stalled accounts with large ones cannot stop it.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
@@ -14,6 +15,9 @@ use tokio::sync::{Mutex, MutexGuard, Notify};
 
 /// A copy of a smaller write counts as the fixed memory of its device.
 const MAX_UNCHARGED_COPY_BYTES: u64 = 256 << 10;
+
+/// With the default limit, a medium request has up to 4 MiB, which covers those of a kernel device.
+const MEDIUM_REQUESTS_PER_LIMIT: u64 = 256;
 
 #[derive(Debug)]
 pub struct MemoryPool {
@@ -114,11 +118,13 @@ impl MemoryAccount {
         let pool = &self.pool;
         let account_bytes = self.used_bytes.load(Ordering::Relaxed);
         let mut allowance_bytes = 0;
+        let is_medium = size_bytes <= pool.limit_bytes / MEDIUM_REQUESTS_PER_LIMIT;
+        let min_free_bytes = pool.limit_bytes / if is_medium { 16 } else { 8 };
         let admit = |used_bytes: u64| {
             let free_bytes = pool.limit_bytes.checked_sub(used_bytes + size_bytes)?;
             allowance_bytes = pool.compute_allowance(free_bytes);
             let is_admitted = account_bytes + size_bytes <= allowance_bytes
-                || (account_bytes == 0 && free_bytes >= pool.limit_bytes / 8);
+                || (account_bytes == 0 && free_bytes >= min_free_bytes);
             is_admitted.then_some(used_bytes + size_bytes)
         };
         pool.used_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, admit).ok()?;
@@ -221,20 +227,36 @@ mod tests {
         assert_eq!(pool.get_used_bytes(), 64 << 10);
     }
 
+    #[test]
+    fn stalled_large_requests_leave_memory_for_another_large_request() {
+        expect_admission_beside_stalled_accounts(22, 2 << 20);
+    }
+
     /// An open bug: see `journal/stalled-attachments-stop-large-requests.md`.
     #[test]
     #[should_panic(expected = "stalled accounts have stopped a large request")]
-    fn stalled_large_requests_leave_memory_for_another_large_request() {
+    fn many_stalled_requests_leave_memory_for_a_medium_request() {
+        expect_admission_beside_stalled_accounts(100, 2 << 20);
+    }
+
+    /// The same bug.
+    #[test]
+    #[should_panic(expected = "stalled accounts have stopped a large request")]
+    fn stalled_large_requests_leave_memory_for_the_largest_request() {
+        expect_admission_beside_stalled_accounts(22, 32 << 20);
+    }
+
+    fn expect_admission_beside_stalled_accounts(stalled_count: usize, size_bytes: u64) {
         let pool = MemoryPool::new(LIMIT_BYTES);
         let accounts = create_accounts(&pool, 1024);
         let mut charges = Vec::new();
         for request_bytes in [32 << 20, 1 << 20] {
-            for account in &accounts[..22] {
+            for account in &accounts[..stalled_count] {
                 charges.extend(std::iter::from_fn(|| account.try_charge(request_bytes)));
             }
         }
-        assert!(accounts[22].try_charge(4096).is_some());
-        let charge = accounts[22].try_charge(2 << 20);
+        assert!(accounts[stalled_count].try_charge(4096).is_some());
+        let charge = accounts[stalled_count].try_charge(size_bytes);
         assert!(charge.is_some(), "stalled accounts have stopped a large request");
     }
 
