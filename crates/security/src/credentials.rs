@@ -13,12 +13,13 @@ use rustls::server::danger::ClientCertVerifier;
 use snapdisk_api::{ApiCredentials, ApiError, ErrorCode, Grant};
 use snapdisk_protocol::{AuthenticatedClient, Authenticator};
 use snapdisk_runtime::system::SystemNetwork;
-use snapdisk_runtime::{Connection, Network, TlsUpgrade, Watch};
+use snapdisk_runtime::{Connection, Network, TlsUpgrade};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::grant_uri::read_certificate_grant;
 use crate::identity::{Identity, Role, read_expiry_unix_seconds};
 use crate::renewal::Renewable;
+use crate::revocation::{RevocationVerifier, RevokedNames};
 use crate::stream::{join_halves, split_stream};
 use crate::token::TokenKey;
 use crate::{CredentialError, CursorCipher, SERVER_NAME, files};
@@ -99,7 +100,7 @@ pub struct ServerCredentials {
     pub cursor_cipher: CursorCipher,
     acceptors: Renewable<Acceptors>,
     token_key: TokenKey,
-    revoked_names: Watch<BTreeSet<String>>,
+    revoked_names: RevokedNames,
 }
 
 #[derive(Clone)]
@@ -111,11 +112,16 @@ struct Acceptors {
 
 impl ServerCredentials {
     pub fn load(directory: &Path) -> Result<Self, CredentialError> {
-        let acceptors = Renewable::load(directory, Role::Server, |identity| {
+        let revoked_names = RevokedNames::default();
+        let verifier_names = revoked_names.clone();
+        let acceptors = Renewable::load(directory, Role::Server, move |identity| {
             identity.get_server_credential_name()?;
+            let (inner, revoked_names) =
+                (identity.create_client_verifier(), verifier_names.clone());
             Ok(Acceptors {
                 api: identity.create_acceptor(WebPkiClientVerifier::no_client_auth())?,
-                nbd: identity.create_acceptor(identity.create_client_verifier())?,
+                nbd: identity
+                    .create_acceptor(Arc::new(RevocationVerifier { inner, revoked_names }))?,
                 client_verifier: identity.create_client_verifier(),
             })
         })?;
@@ -125,7 +131,7 @@ impl ServerCredentials {
             cursor_cipher: CursorCipher::new(&token_key),
             acceptors,
             token_key,
-            revoked_names: Watch::default(),
+            revoked_names,
         })
     }
 

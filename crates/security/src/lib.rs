@@ -14,6 +14,7 @@ mod files;
 mod grant_uri;
 mod identity;
 mod renewal;
+mod revocation;
 mod stream;
 #[cfg(test)]
 mod tests;

@@ -11,7 +11,7 @@ use crate::identity::{Identity, Role};
 /// Limits the file reads that a burst of connections causes.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-type BuildFunction<T> = fn(&Identity) -> Result<T, CredentialError>;
+type BuildFunction<T> = Box<dyn Fn(&Identity) -> Result<T, CredentialError> + Send + Sync>;
 
 /// A value that is rebuilt when the identity in a directory has changed.
 pub struct Renewable<T> {
@@ -32,12 +32,17 @@ impl<T: Clone> Renewable<T> {
     pub fn load(
         directory: &Path,
         role: Role,
-        build: BuildFunction<T>,
+        build: impl Fn(&Identity) -> Result<T, CredentialError> + Send + Sync + 'static,
     ) -> Result<Self, CredentialError> {
         let identity = Identity::load(directory, role)?;
         let value = build(&identity)?;
         let state = State { identity, value, checked_at: Instant::now(), logged_error: None };
-        Ok(Self { directory: directory.to_owned(), role, build, state: state.into() })
+        Ok(Self {
+            directory: directory.to_owned(),
+            role,
+            build: Box::new(build),
+            state: state.into(),
+        })
     }
 
     /// Keeps the previous value while the files are unusable, as they are during a copy.

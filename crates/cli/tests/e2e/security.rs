@@ -408,3 +408,12 @@ async fn credentials_command_checks_its_arguments_before_it_creates_files() {
     run_command(command).await.expect_success();
     assert!(cluster.get_directory().join("pki/host/api-token").exists());
 }
+
+/// A gateway fails after 5 minutes of this error, as `gateway::rejections` shows in virtual time.
+#[tokio::test]
+async fn gateway_learns_that_its_credential_is_revoked() {
+    let cluster = start_cluster().await;
+    let address = &cluster.servers[0].nbd_address;
+    let command = format!("attach team-1 --socket s --server {address} --credentials pki/lost");
+    cluster.run_cli(&command).await.expect_failure("CertificateRevoked");
+}
