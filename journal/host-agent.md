@@ -34,5 +34,5 @@ A release build, 1,000 idle `--socket` attachments with one connection each, thr
 
 ## Left open
 - A restart takes about 5 ms of CPU time for each attachment, which was not profiled.
-- A panic closes the connections of all sockets, since a request may be half read.
+- A panic closes the connections of all sockets, since a request may be half read, and the thread that has panicked serves other attachments too. `panic_of_one_attachment_keeps_the_connections_of_the_others` is expected to fail.
 - The unit has not run under systemd.

@@ -10,9 +10,17 @@
 For a request that stalls later, the device's transfer has the timeout that a socket's had. The stopped connection still owes replies and cannot be continued, so the gateway replaces its socket,
 and the driver sends those requests again.
 
-**Limit.** A socket's connection whose request stalls in that last moment stays stopped until the request ends. The socket's other connections continue after 20 s.
-
 **Test.** `reload_behind_a_stalled_read_fails_and_does_not_block_the_device`.
+
+## A socket whose request stalls in the last moment
+
+That fix left one case. Such a connection stayed stopped until the request ended, and the socket's other connections for 20 s, although the agent had given up after 2 s.
+
+**Cause.** A stop ended the connection's input at once, which cannot be undone while its task owes replies. Nothing told the attachment of the agent's cancellation.
+
+**Fix.** A stopping connection reads no further request, but its input ends only once all replies are written. Until then the stop can be cancelled, and the agent's cancellation does that.
+
+**Test.** `cancelled_reload_continues_a_connection_that_awaits_a_reply`.
 
 ## A volume that renewed credentials lack
 

@@ -16,6 +16,7 @@ A kill or a closed socket during the remaining wait, which is long only if a req
 
 - A child process for the resize lets the gateway exit, but the resume still needs the lock.
 - A request timeout during the resize also expires for the requests in flight, which closes the socket.
+- Short timeouts of the driver only during the resize would end the deadlock, but an outage that begins in that instant would then fail a mount that now survives it.
 - No interface keeps a queue frozen outside that lock, and a device that netlink has configured refuses `NBD_SET_SIZE`.
 
 ## Tests

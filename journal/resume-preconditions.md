@@ -29,8 +29,11 @@ alive to record that. So a gateway that is paused for longer than its stall time
 | An unlimited timeout in the driver | The requests of a dead gateway would hang until an operator frees the device. |
 | A second process that records the time of death | It is paused and killed together with the gateway, as by a frozen control group. |
 | Compare the device's counters of completed requests | They do not separate failures from successes, so they help only if the device was idle. |
+| Compare its counters of sectors with those of the gateway's replies | A reply that a closed socket has lost counts on both sides once its request fails. |
+| Let the kernel record the time of death, as it does for System V shared memory | The driver can have closed the socket before, at the start of the pause. That time also follows the wall clock. |
+| Probe with a read, which fails at once after the driver's timeout | A probe that waits proves nothing, since it can be queued behind a request that has yet to time out. The new socket then clears the driver's record of the failure. |
 
 ## A snapshot's name
 The saved state has a snapshot's identifier, and a deleted snapshot stays readable for its gateways. So `attach NAME@SNAPSHOT` resumed the deleted
 snapshot after another had taken the name. A resume now makes the same check as a reload. The command cannot show whether its user wants the old mount
-back or a new one, and serving content other than the named snapshot's is the wrong answer. The cost is that the mount of a deleted snapshot does not survive a crash of its gateway.
+back or a new one, and serving content other than the named snapshot's is the wrong answer. That check has since been [narrowed](crash-failed-a-deleted-snapshots-mount.md).

@@ -15,5 +15,8 @@
 **A namespace without processes.** A bind mount or a descriptor can retain a namespace after all listed processes have exited. Either one also retains the namespace's inode, whose
 creation time a later namespace with the same number cannot have. The gateway keeps that inode open, and saves its time. `snapshot_device_is_resumed_after_all_processes_of_its_sandbox_have_exited` fails without that.
 
-**Limits.** If only later processes retain the namespace, the kernel frees the inode with the gateway, and the resume still needs `--device`.
-`snapshot_device_is_resumed_in_a_sandbox_with_only_later_processes` is expected to fail. Linux 6.11 has a unique identifier for mount namespaces, which was not tried.
+**A namespace with only later processes.** The kernel frees its inode with the gateway. The state therefore also has the identifier of the namespace's root mount, which Linux 6.8 and later never reuse.
+The namespace's own unique identifier would need Linux 6.11. `snapshot_device_is_resumed_in_a_sandbox_with_only_later_processes_on_linux_6_12` shows the fix.
+
+**Limits.** On earlier kernels, such a resume still needs `--device`, and `snapshot_device_is_resumed_in_a_sandbox_with_only_later_processes` is expected to fail.
+Accepting any process that started while the gateway ran was rejected: it can have entered a new namespace with the same inode since.

@@ -17,7 +17,8 @@ so a leftover signature costs at most one refusal.
 The owner checks `attach --sector-size` in the commit that would record it, so the rule also binds gateways of the previous release. It applies from the
 activation of format 4, as does `volume set --sector-size`, since an older owner would ignore that setting and report success.
 The first tests of the refusal hung, because an attached gateway retried every rejection. A gateway of the previous release still does: it logs the
-reason until its stall timeout.
+reason until its stall timeout. The only answer that it takes as final is the end of its attachment, which would hide that reason.
+`gateway_of_format_3_exits_at_the_refusal_of_its_sector_size` is expected to fail.
 
 ## Options
 | Question | Option | Result |

@@ -59,6 +59,14 @@ At first the server waited only 0.5 s for the link's close. An independent test,
 leaked a hold. The server now keeps waiting in the background for the link's receive timeout of 10 s. The cost is that a copy whose link ends within those 10 s also
 relies on the lease until it reconnects. A hold still leaks if the server stops during that wait.
 
+| Option for that leak, not built | Defect |
+|---|---|
+| Store the release at once, and undo it if the link stays open | If the server stops first, a connected copy has only the lease. That trades a leak for a failed mount. |
+| Answer only after the link's next heartbeat or its absence | It takes over 2 s, in which the gateway repeats the release on a server that does not know the link. |
+
+A late duplicate of a hold's PUT would need a record of each released hold, kept for as long as a duplicate can be late. `late_duplicate_does_not_restore_a_released_hold` is expected to fail,
+and `hold_of_a_lost_host_is_released` shows the limit for a lost host.
+
 ## Tests
 
 Both expected failures are now regression tests in `gateway::snapshot_holds`. `gateway::snapshot_leases` sends an older gateway's calls. The simulator's round

@@ -8,7 +8,8 @@
  * - each read of the incoming gateway has every write that was acknowledged before it;
  * - the source keeps its attachment unless the incoming gateway has received a write;
  * - a write that its client has abandoned never follows a later write of the source;
- * - nor does a write that is never withdrawn: that of a kernel device, or one before a DISC; and
+ * - nor does a write that is never withdrawn: that of a kernel device, of an open connection, or one
+ *   before a DISC; and
  * - without a write, the gateway takes over only if it has had a client, and no other gateway waits.
  *
  * scripts/check-models requires that the model has no error, and that each variant has one.
@@ -28,7 +29,8 @@
  * Variant IGNORE_OTHER_GATEWAY: it follows the source's detach although another gateway waits too
  * Variant NO_IDLE_REPORT:       a replaying source does not report the time of its last write
  * Variant NO_STORED_IDLE_TIME:  the manifest does not have that time
- * Variant LATE_ARRIVAL:         a device's write counts as arrived when the gateway reads it */
+ * Variant LATE_ARRIVAL:         a device's write counts as arrived when the gateway reads it
+ * Variant DETACH_BEFORE_READ:   it follows the source's detach while a write may wait unread */
 #define OWNER_COUNT 3
 #define MAX_WRITES 2
 
@@ -52,8 +54,8 @@ bit is_write_obsolete;
 /* A call that has been sent can apply at any later time. */
 bit is_write_call_sent, is_detach_call_sent;
 bit has_other_gateway;
-/* A kernel device's write. The model omits clocks: each `knows` is a time of the source's last write
- * that is later than the arrival in the call. */
+/* A write that is never withdrawn, and can wait unread for any time. The model omits clocks: each
+ * `knows` is a time of the source's last write that is later than the arrival in the call. */
 bit has_device_write, is_device_write_read, is_device_write_obsolete;
 bit source_knows, manifest_knows, owner_knows[OWNER_COUNT];
 
@@ -131,7 +133,8 @@ end: do
     is_write_call_sent = 1
   }
   :: atomic {
-    attachment != SOURCE && !has_device_write && (has_had_client && !is_closed || NO_CLIENT_CHECK) ->
+    attachment != SOURCE && (DETACH_BEFORE_READ -> !is_device_write_read : !has_device_write) &&
+    (has_had_client && !is_closed || NO_CLIENT_CHECK) ->
     is_detach_call_sent = 1
   }
   /* The write gets its number. */

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use snapdisk_gateway::{GateRegistration, HandoverGate, QueuedDevice};
+use snapdisk_gateway::{ClientKind, ClientRegistration, HandoverGate, QueuedDevice};
 use snapdisk_nbd::TransportError;
 use snapdisk_runtime::{Instant, PeerCloseProbe, Runtime};
 
@@ -19,13 +19,6 @@ use crate::client_reply::ClientReply;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A write before a DISC requests the handover only for this long, since its client may have exited.
 const DISCONNECTED_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum ClientKind {
-    Socket,
-    /// It never abandons a request: it resends it on its next socket.
-    Kernel,
-}
 
 pub(crate) struct FirstWriteGuard<'a> {
     runtime: &'a Runtime,
@@ -37,7 +30,7 @@ pub(crate) struct FirstWriteGuard<'a> {
     is_confirmed: AtomicBool,
     /// The last time at which the connection had no request to submit.
     idle_at: Mutex<Instant>,
-    _client: GateRegistration<'a>,
+    client: ClientRegistration<'a>,
 }
 
 impl<'a> FirstWriteGuard<'a> {
@@ -48,9 +41,9 @@ impl<'a> FirstWriteGuard<'a> {
         is_peer_closed: &'a PeerCloseProbe,
     ) -> Self {
         let gate = device.get_handover_gate();
-        let (is_confirmed, _client) = (gate.is_open().into(), gate.register_client());
+        let (is_confirmed, client) = (gate.is_open().into(), gate.register_client(client_kind));
         let idle_at = Mutex::default();
-        Self { runtime, device, gate, client_kind, is_peer_closed, is_confirmed, idle_at, _client }
+        Self { runtime, device, gate, client_kind, is_peer_closed, is_confirmed, idle_at, client }
     }
 
     /// Reports whether the connection has been open after the handover, at this call or an earlier one.
@@ -62,16 +55,28 @@ impl<'a> FirstWriteGuard<'a> {
         is_confirmed
     }
 
-    /// Bounds the arrival of a socket's first write, which a pause of this process could hide.
+    /// Bounds the arrival of a socket's first write, which a backlog or a pause of this process could hide.
     pub async fn record_idle_times(&self, guard: &WriteGuard) -> Infallible {
         while self.client_kind == ClientKind::Socket && !self.gate.is_open() {
             let now = self.runtime.now();
             if guard.is_idle() {
                 *self.idle_at.lock() = now;
             }
+            // The writes of a closed connection are dropped, or have an exact check of their own.
+            let is_closed = (self.is_peer_closed)();
+            self.client.record_idle_time(if is_closed {
+                now
+            } else {
+                self.get_earliest_arrival(guard)
+            });
             self.runtime.sleep(POLL_INTERVAL).await;
         }
         std::future::pending().await
+    }
+
+    /// Returns a lower bound for the arrival of the requests that have not been submitted.
+    fn get_earliest_arrival(&self, guard: &WriteGuard) -> Instant {
+        guard.get_earliest_arrival().max(*self.idle_at.lock())
     }
 
     /// Requests the handover for the current write. Returns false if its client closes the connection first.
@@ -84,7 +89,8 @@ impl<'a> FirstWriteGuard<'a> {
             self.device.register_kernel_write();
             gate.wait_until_open().await;
         } else if !is_peer_closed() {
-            let _write = gate.register_socket_write(runtime.now());
+            self.client.record_idle_time(self.get_earliest_arrival(guard));
+            let _write = self.client.register_write(runtime.now());
             let wait = async {
                 while !is_peer_closed() && !gate.is_open() {
                     runtime.timeout(POLL_INTERVAL, gate.wait_until_open()).await.ok();
@@ -102,10 +108,12 @@ impl<'a> FirstWriteGuard<'a> {
         has_disconnect: bool,
     ) -> Result<(), TransportError> {
         let Self { runtime, gate, .. } = *self;
-        let arrival = guard.get_earliest_arrival().max(*self.idle_at.lock());
+        let arrival = self.get_earliest_arrival(guard);
         let timeout = arrival + DISCONNECTED_WRITE_TIMEOUT - runtime.now();
         if has_disconnect && !timeout.is_zero() {
-            let _write = gate.register_socket_write(arrival);
+            self.client.record_idle_time(arrival);
+            // A refusal would end the gateway, while the exact check below only drops this write.
+            let _write = self.client.register_write(arrival + DISCONNECTED_WRITE_TIMEOUT);
             guard.wait_as_writer(runtime.timeout(timeout, gate.wait_until_open())).await.ok();
         }
         if has_disconnect && gate.is_open() && gate.is_source_idle_since(arrival) {

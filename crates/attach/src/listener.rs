@@ -8,17 +8,17 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use snapdisk_block::BlockDevice;
-use snapdisk_gateway::QueuedDevice;
+use snapdisk_gateway::{ClientKind, QueuedDevice};
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_nbd::{
-    ExportInfo, Features, HandshakeEvent, ServerHandshake, ServerTransmission, TransportError,
+    ExportInfo, Features, HandshakeEvent, ReplyQueue, ServerHandshake, ServerTransmission,
+    TransportError,
 };
 use snapdisk_runtime::{Connection, Listener, Runtime, UnreadBytesProbe};
 
 use crate::abandoned_writes::{AbandonedWriteFilter, InheritedGuard, WriteGuard};
 use crate::client_reply::ClientReply;
 use crate::export_names::ExportNames;
-use crate::first_write::ClientKind;
 use crate::transmission::{ConnectionEnd, serve_requests};
 
 pub(crate) const MAX_CLIENT_COUNT: usize = 64;
@@ -56,7 +56,7 @@ impl SocketServer {
                 result = listener.accept(), if clients.len() < MAX_CLIENT_COUNT => match result {
                     Ok(connection) => {
                         let guard = Arc::new(self.create_guard(connection.count_unread_bytes.clone()));
-                        let serve = self.clone().serve_client(connection, Arc::default(), guard);
+                        let serve = self.clone().serve_client(connection, Arc::default(), guard, |_| {});
                         clients.push(self.runtime.spawn(serve));
                     }
                     Err(error) => self.handle_accept_error(error).await,
@@ -81,6 +81,7 @@ impl SocketServer {
         connection: Connection,
         negotiation: Arc<OnceLock<Negotiation>>,
         guard: Arc<WriteGuard>,
+        on_transmission: impl FnOnce(&ReplyQueue),
     ) -> ConnectionEnd {
         let Self { runtime, device, names, .. } = &self;
         let connection = guard.monitor_connection(connection);
@@ -96,6 +97,7 @@ impl SocketServer {
             has_block_status,
             guard: None,
         });
+        on_transmission(&transmission.replies);
         let end = serve_requests(runtime, device, transmission, &guard, ClientKind::Socket).await;
         if end == ConnectionEnd::Disconnect {
             names.record_disconnect(export_name);

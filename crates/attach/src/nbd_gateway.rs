@@ -8,7 +8,8 @@ use snapdisk_block::{BlockDevice, BlockError, Output, Query, QueryKind};
 use snapdisk_format::ExportToken;
 use snapdisk_format::manifest::SectorSizeRecord;
 use snapdisk_gateway::{
-    Gateway, GatewayConfig, GatewayError, GatewayStatistics, QueuedDevice, ResumeState, StartMode,
+    ClientKind, Gateway, GatewayConfig, GatewayError, GatewayStatistics, QueuedDevice, ResumeState,
+    StartMode,
 };
 use snapdisk_nbd::{ExportInfo, Features, ServerTransmission};
 use snapdisk_protocol::gateway::Export;
@@ -19,7 +20,6 @@ use crate::abandoned_writes::{AbandonedWriteFilter, SpillFileFactory};
 use crate::client_reply::ClientReply;
 use crate::ephemeral::start_ephemeral_device;
 use crate::export_names::ExportNames;
-use crate::first_write::ClientKind;
 use crate::listener::SocketServer;
 use crate::transmission::{ConnectionEnd, serve_requests};
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_block::{BlockDevice, MemoryAccount, MemoryCharge, Operation, Write, WriteSubmission};
-use snapdisk_gateway::QueuedDevice;
+use snapdisk_gateway::{ClientKind, QueuedDevice};
 use snapdisk_nbd::{
     Command, Features, ReplyQueue, ReplySlot, Request, RequestReader, ServerTransmission,
     TransportError,
@@ -19,7 +19,7 @@ use snapdisk_write_order::{ConnectionStatus, WriteRefusal};
 
 use crate::abandoned_writes::WriteGuard;
 use crate::client_reply::ClientReply;
-use crate::first_write::{ClientKind, FirstWriteGuard};
+use crate::first_write::FirstWriteGuard;
 
 /// A payload holds a permit of the write buffer while it is received. The timeout applies only
 /// while another write waits for that buffer.

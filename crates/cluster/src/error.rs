@@ -75,6 +75,7 @@ impl From<VolumeError> for OwnerError {
             VolumeError::Attached { .. } | VolumeError::InUse => ErrorCode::InUse,
             VolumeError::ReplayPending
             | VolumeError::HandoverTimeout
+            | VolumeError::HandoverTriggerMissing
             | VolumeError::HandoverExpected
             | VolumeError::Unfenced(_)
             | VolumeError::ConnectionExpected { .. } => ErrorCode::Unavailable,

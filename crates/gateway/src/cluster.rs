@@ -19,11 +19,11 @@ use snapdisk_protocol::{
 use snapdisk_runtime::{Backoff, Connection, Network, Runtime};
 
 use crate::config::{GatewayConfig, ServerDiscovery};
+use crate::rejection::{MISSING_LOG_TEXT, RejectionTracker};
 
 const MAX_LEARNED_SERVER_COUNT: usize = 32;
 
 // Released servers distinguish these refusals only by their messages.
-const MISSING_LOG_TEXT: &str = "its bucket has no log";
 const UNKNOWN_CALL_TEXT: &str = "cannot decode the request";
 const NEWER_FORMAT_TEXT: &str = "but this release reads only versions up to";
 const DELETION_TEXTS: [&str; 2] = ["the volume is in state", "the snapshot has been deleted"];
@@ -62,6 +62,7 @@ pub(crate) struct Cluster {
     hedge_delay: Duration,
     call_timeout: Duration,
     last_error: Mutex<String>,
+    rejections: RejectionTracker,
 }
 
 impl Cluster {
@@ -77,6 +78,7 @@ impl Cluster {
             hedge_delay: config.heartbeat_timeout,
             call_timeout: config.call_timeout,
             last_error: Mutex::new("none".to_owned()),
+            rejections: RejectionTracker::default(),
         }
     }
 
@@ -143,6 +145,10 @@ impl Cluster {
         self.last_error.lock().clone()
     }
 
+    pub fn is_permanently_rejected(&self) -> bool {
+        self.rejections.is_permanent(self.runtime.now())
+    }
+
     /// Reports whether a connection to `address` gets neither a greeting nor an error in `timeout`, or
     /// does not carry large packets in as long again.
     pub async fn is_server_silent(&self, address: &str, export: Export, timeout: Duration) -> bool {
@@ -202,8 +208,10 @@ impl Cluster {
         call: &Call,
         on_greeting: impl FnOnce(),
     ) -> Result<Result<(T, Connection), Refusal>, CallError> {
+        let mut is_greeted = false;
         let exchange = async {
             let mut handshake = dial_server(&*self.network, address).await?;
+            is_greeted = true;
             on_greeting();
             let introduction = Introduction { recipient, cluster_log: *self.cluster_log.lock() };
             let server_log = send_introduction(&mut handshake, introduction).await?;
@@ -226,7 +234,12 @@ impl Cluster {
             | Call::OpenSnapshot { is_confirmed: false, .. } => 2,
             _ => 1,
         };
-        self.runtime.timeout(self.call_timeout * factor, exchange).await?
+        let result = self.runtime.timeout(self.call_timeout * factor, exchange).await;
+        // In a store outage, a server that would accept the gateway does not answer.
+        if is_greeted && !matches!(result, Ok(Err(_))) {
+            self.rejections.record_acceptance();
+        }
+        result?
     }
 
     /// Reports whether the bucket of the servers holds the cluster log. It sets no timeout.
@@ -264,8 +277,10 @@ impl Cluster {
             let mut backoff = Backoff::new(self.hedge_delay, self.hedge_delay * 2);
             loop {
                 self.runtime.sleep(take_retry_delay(&mut backoff, &self.runtime)).await;
-                if let Ok(Ok((owner, _))) = self.exchange_call(address, None, call, || {}).await {
-                    return owner;
+                match self.exchange_call(address, None, call, || {}).await {
+                    Ok(Ok((owner, _))) => return owner,
+                    Ok(Err(_)) => {}
+                    Err(error) => self.rejections.record_owner_error(&error, self.runtime.now()),
                 }
             }
         };

@@ -13,6 +13,7 @@ use crate::cluster::Cluster;
 use crate::config::GatewayConfig;
 use crate::device::QueuedDevice;
 use crate::error::GatewayError;
+use crate::rejection::REJECTION_TIMEOUT;
 use crate::snapshot_hold::HoldState;
 
 pub(crate) struct Context<C> {
@@ -55,8 +56,11 @@ impl<C> Context<C> {
     }
 
     pub fn create_stall_error(&self) -> GatewayError {
-        let timeout = self.config.stall_timeout;
-        GatewayError::Stalled { timeout, last_error: self.cluster.get_last_error() }
+        let last_error = self.cluster.get_last_error();
+        match self.cluster.is_permanently_rejected() {
+            true => GatewayError::RejectionTimeout { timeout: REJECTION_TIMEOUT, last_error },
+            false => GatewayError::Stalled { timeout: self.config.stall_timeout, last_error },
+        }
     }
 }
 

@@ -17,7 +17,7 @@ use snapdisk_runtime::{Instant, Runtime, Watch};
 
 use crate::config::GatewayConfig;
 use crate::error::GatewayError;
-use crate::handover_gate::HandoverGate;
+use crate::handover_gate::{Arrival, HandoverGate};
 use crate::queue::RequestQueue;
 use crate::statistics::GatewayStatistics;
 use crate::write_ring::{EMPTY_WRITE_KIND, Recovered, WriteRing};
@@ -159,12 +159,15 @@ impl<C: Completion> QueuedDevice<C> {
         if queue.is_incoming {
             queue.record_write_time(time);
         }
+        drop(queue);
+        self.handover_gate.record_idle_kernel_device(time);
     }
 
     /// Requests the handover for a kernel device's write, which may have waited for a paused or dead gateway.
     pub fn register_kernel_write(&self) {
-        let idle_at = self.queue.lock().get_write_time();
-        self.handover_gate.register_device_write(idle_at.unwrap_or_else(|| self.runtime.now()));
+        let now = self.runtime.now();
+        let time = self.queue.lock().get_write_time().unwrap_or(now);
+        self.handover_gate.register_device_write(Arrival { time, uncertainty: now - time });
     }
 
     pub fn get_statistics(&self) -> GatewayStatistics {
@@ -344,9 +347,9 @@ impl<C: Completion> QueuedDevice<C> {
         self.queue.wait_until(RequestQueue::is_drained).await
     }
 
-    /// Returns when a request has exceeded the stall timeout. It advances the queue's clock, so
-    /// only one call may run at a time.
-    pub async fn wait_for_stall(&self) {
+    /// Returns when a request has exceeded the stall timeout, or is stalled while `is_rejected` holds.
+    /// It advances the queue's clock, so only one call may run at a time.
+    pub async fn wait_for_stall(&self, is_rejected: impl Fn() -> bool) {
         let tick_limit = self.stall_timeout.div_duration_f64(TICK_INTERVAL).ceil() as u64;
         loop {
             let (age_ticks, idle_ticks) = {
@@ -356,7 +359,7 @@ impl<C: Completion> QueuedDevice<C> {
                 );
                 (queue.advance_tick(), queue.count_ticks_since_progress())
             };
-            if age_ticks.min(idle_ticks) > tick_limit {
+            if age_ticks.min(idle_ticks) > tick_limit || (age_ticks > 1 && is_rejected()) {
                 return;
             }
             if self.queue.lock().has_abandoned_query() {

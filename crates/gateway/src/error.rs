@@ -24,6 +24,11 @@ pub enum GatewayError {
     AttachTimeout { timeout: Duration, last_error: String },
     #[error("a request exceeded the stall timeout of {timeout:?} (last error: {last_error})")]
     Stalled { timeout: Duration, last_error: String },
+    #[error(
+        "the servers have rejected this gateway for {timeout:?}, because its credential is revoked \
+         or their bucket has been restored or replaced (last error: {last_error})"
+    )]
+    RejectionTimeout { timeout: Duration, last_error: String },
     #[error("the attachment was ended by a forced attach, a detach, a deletion or its expiry")]
     AttachmentEnded,
     /// The volume has every write that has completed.
@@ -74,6 +79,7 @@ impl GatewayError {
             | Self::Rejected(_)
             | Self::AttachTimeout { .. }
             | Self::Stalled { .. }
+            | Self::RejectionTimeout { .. }
             | Self::Overlay(_)
             | Self::SharedMemory(_) => None,
         }

@@ -17,6 +17,7 @@ use snapdisk_runtime::Instant;
 
 use crate::context::Context;
 use crate::error::GatewayError;
+use crate::handover_gate::Arrival;
 
 /// Once all writes are durable, only the next export name depends on how the attachment has ended.
 const DRAINED_LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
@@ -32,28 +33,27 @@ pub(crate) async fn wait_for_handover<C: Completion>(
     let (mut is_write_required, mut has_withdrawn_call) = (false, false);
     let mut source_ended_at = None;
     loop {
-        let is_deferred = context.is_handover_deferred.load(Ordering::Relaxed);
+        let may_follow_detach =
+            context.is_handover_deferred.load(Ordering::Relaxed) && !is_write_required;
         let trigger = tokio::select! {
             biased;
             () = device.wait_until_drained() => {
                 return Ok(has_withdrawn_call && find_completed_handover(context, owner).await);
             }
-            Some(arrival) = gate.wait_for_first_arrival(None) => {
-                HandoverTrigger::Write { arrived_at: arrival.0 }
+            Some(Arrival { time, uncertainty }) = gate.wait_for_first_arrival(None) => {
+                HandoverTrigger::Write { arrived_at: time.0, uncertainty }
             }
-            () = gate.wait_for_client_presence(true), if is_deferred && !is_write_required => {
+            // A write from before the source's end must be compared with the source's last one.
+            () = gate.wait_for_idle_clients(source_ended_at.unwrap_or_default()), if may_follow_detach => {
                 HandoverTrigger::Detach
             }
             error = follow_owner(context, owner) => match error {
-                GatewayError::AttachmentEnded if gate.has_client() && !is_write_required => {
-                    HandoverTrigger::Detach
-                }
                 GatewayError::AttachmentEnded => HandoverTrigger::Lookup,
                 error => return Err(error),
             },
         };
         let follows_source_end = match trigger {
-            HandoverTrigger::Write { arrived_at } => {
+            HandoverTrigger::Write { arrived_at, .. } => {
                 source_ended_at.is_some_and(|time| time <= Instant(arrived_at))
             }
             HandoverTrigger::Detach | HandoverTrigger::Lookup => {
@@ -90,10 +90,11 @@ async fn wait_for_withdrawal(context: &Context<impl Completion>, trigger: Handov
         () = context.device.wait_until_drained() => {}
         () = async {
             match trigger {
-                HandoverTrigger::Write { arrived_at } => {
-                    gate.wait_for_first_arrival(Some(Instant(arrived_at))).await;
+                HandoverTrigger::Write { arrived_at, uncertainty } => {
+                    let arrival = Arrival { time: Instant(arrived_at), uncertainty };
+                    gate.wait_for_first_arrival(Some(arrival)).await;
                 }
-                HandoverTrigger::Detach => gate.wait_for_client_presence(false).await,
+                HandoverTrigger::Detach => gate.wait_until_no_client().await,
                 HandoverTrigger::Lookup => std::future::pending().await,
             }
         } => {}

@@ -2,8 +2,28 @@
 //!
 //! Such a write has no number and no record. So it ends with its connection or its process, and
 //! cannot follow a later write of the source.
+//!
+//! A write can also wait unread: behind other requests, or for a paused or dead gateway. So every
+//! handover is dated by the last time at which all clients were known to have no write.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use snapdisk_runtime::{Instant, Watch};
+
+/// The oldest waiting write has arrived at `time`, or up to `uncertainty` later.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Arrival {
+    pub time: Instant,
+    pub uncertainty: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ClientKind {
+    Socket,
+    /// It never abandons a request: it resends it on its next socket.
+    Kernel,
+}
 
 #[derive(Default)]
 pub struct HandoverGate(Watch<State>);
@@ -11,36 +31,71 @@ pub struct HandoverGate(Watch<State>);
 #[derive(Default)]
 struct State {
     is_closed: bool,
-    client_count: usize,
-    /// The arrival times of the waiting writes of open connections.
-    socket_writes: Vec<Instant>,
-    /// The earliest arrival of a kernel device's first write. The driver resends it until it completes.
-    device_write: Option<Instant>,
+    next_client_id: u64,
+    /// With the last time at which each had no write.
+    clients: BTreeMap<u64, (ClientKind, Instant)>,
+    /// The waiting writes of open connections.
+    socket_writes: Vec<Arrival>,
+    /// A kernel device's first write. The driver resends it until it completes.
+    device_write: Option<Arrival>,
     /// An upper bound for the source's last write, if the handover's answer had one.
     last_source_write: Option<Instant>,
 }
 
 impl State {
-    fn get_first_arrival(&self) -> Option<Instant> {
+    fn get_first_arrival(&self) -> Option<Arrival> {
         self.socket_writes.iter().copied().chain(self.device_write).min().filter(|_| self.is_closed)
+    }
+
+    /// Returns `None` without a client.
+    fn get_idle_time(&self) -> Option<Instant> {
+        self.clients.values().map(|(_, idle_at)| *idle_at).min()
     }
 }
 
-/// Counts as a connected client, or as a waiting write, until it is dropped.
-pub struct GateRegistration<'a> {
+/// Counts as a connected client until it is dropped.
+pub struct ClientRegistration<'a> {
     gate: &'a HandoverGate,
-    /// `None` for a client.
-    write_arrival: Option<Instant>,
+    id: u64,
 }
 
-impl Drop for GateRegistration<'_> {
+impl<'a> ClientRegistration<'a> {
+    /// Records that each write of this client that can still be submitted has arrived after `time`.
+    pub fn record_idle_time(&self, time: Instant) {
+        self.gate.0.update(|state| {
+            state.clients.entry(self.id).and_modify(|(_, idle_at)| *idle_at = time);
+        });
+    }
+
+    /// Requests the handover for a write that has arrived by `latest_arrival`. Drop the result once the
+    /// client has closed its connection.
+    pub fn register_write(&self, latest_arrival: Instant) -> WriteRegistration<'a> {
+        self.gate.0.update(|state| {
+            let time = state.get_idle_time().unwrap_or_default();
+            let arrival = Arrival { time, uncertainty: latest_arrival - time };
+            state.socket_writes.push(arrival);
+            WriteRegistration { gate: self.gate, arrival }
+        })
+    }
+}
+
+impl Drop for ClientRegistration<'_> {
     fn drop(&mut self) {
-        self.gate.0.update(|state| match self.write_arrival {
-            None => state.client_count -= 1,
-            Some(arrival) => {
-                let index = state.socket_writes.iter().position(|it| *it == arrival);
-                state.socket_writes.swap_remove(index.expect("the write is registered"));
-            }
+        self.gate.0.update(|state| state.clients.remove(&self.id));
+    }
+}
+
+/// Counts as a waiting write until it is dropped.
+pub struct WriteRegistration<'a> {
+    gate: &'a HandoverGate,
+    arrival: Arrival,
+}
+
+impl Drop for WriteRegistration<'_> {
+    fn drop(&mut self) {
+        self.gate.0.update(|state| {
+            let index = state.socket_writes.iter().position(|it| *it == self.arrival);
+            state.socket_writes.swap_remove(index.expect("the write is registered"));
         });
     }
 }
@@ -61,19 +116,23 @@ impl HandoverGate {
         self.0.lock().last_source_write.is_some_and(|written_at| written_at < time)
     }
 
-    pub fn register_client(&self) -> GateRegistration<'_> {
-        self.0.update(|state| state.client_count += 1);
-        GateRegistration { gate: self, write_arrival: None }
+    pub fn register_client(&self, kind: ClientKind) -> ClientRegistration<'_> {
+        self.0.update(|state| {
+            state.next_client_id += 1;
+            state.clients.insert(state.next_client_id, (kind, Instant::default()));
+            ClientRegistration { gate: self, id: state.next_client_id }
+        })
     }
 
-    /// Requests the handover. Drop the result once the write's client has closed its connection.
-    pub fn register_socket_write(&self, arrival: Instant) -> GateRegistration<'_> {
-        self.0.update(|state| state.socket_writes.push(arrival));
-        GateRegistration { gate: self, write_arrival: Some(arrival) }
+    pub(crate) fn record_idle_kernel_device(&self, time: Instant) {
+        self.0.update(|state| {
+            let devices = state.clients.values_mut().filter(|it| it.0 == ClientKind::Kernel);
+            devices.for_each(|(_, idle_at)| *idle_at = time);
+        });
     }
 
     /// Requests the handover permanently.
-    pub(crate) fn register_device_write(&self, arrival: Instant) {
+    pub(crate) fn register_device_write(&self, arrival: Arrival) {
         self.0.update(|state| {
             state.device_write.get_or_insert(arrival);
         });
@@ -95,15 +154,16 @@ impl HandoverGate {
     }
 
     /// Returns the arrival time of the oldest waiting write, once it differs from `known`.
-    pub(crate) async fn wait_for_first_arrival(&self, known: Option<Instant>) -> Option<Instant> {
+    pub(crate) async fn wait_for_first_arrival(&self, known: Option<Arrival>) -> Option<Arrival> {
         self.0.wait_for(|state| Some(state.get_first_arrival()).filter(|it| *it != known)).await
     }
 
-    pub(crate) fn has_client(&self) -> bool {
-        self.0.lock().client_count > 0
+    /// Returns once there is a client, and no client has a write from before `time`.
+    pub(crate) async fn wait_for_idle_clients(&self, time: Instant) {
+        self.0.wait_until(|state| state.get_idle_time() >= Some(time)).await
     }
 
-    pub(crate) async fn wait_for_client_presence(&self, is_present: bool) {
-        self.0.wait_until(|state| (state.client_count > 0) == is_present).await
+    pub(crate) async fn wait_until_no_client(&self) {
+        self.0.wait_until(|state| state.clients.is_empty()).await
     }
 }

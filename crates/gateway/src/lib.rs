@@ -21,6 +21,7 @@ mod handover_gate;
 mod link;
 mod liveness;
 mod queue;
+mod rejection;
 mod resume_state;
 mod snapshot_hold;
 mod statistics;
@@ -32,7 +33,7 @@ pub use config::{AttachmentHistory, GatewayConfig, HoldRegistry, ServerDiscovery
 pub use device::QueuedDevice;
 pub use error::{AttachmentEnd, GatewayError};
 pub use gateway::{Gateway, StartMode};
-pub use handover_gate::{GateRegistration, HandoverGate};
+pub use handover_gate::{ClientKind, ClientRegistration, HandoverGate};
 pub use resume_state::{ClusterMatch, ResumeState};
 pub use statistics::GatewayStatistics;
 pub use write_ring::SharedMemory;

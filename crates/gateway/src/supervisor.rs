@@ -30,7 +30,9 @@ pub(crate) async fn supervise_links(
     let outcome = tokio::select! {
         biased;
         outcome = serve_attachment(&context, owner) => outcome,
-        () = context.device.wait_for_stall() => Err(context.create_stall_error()),
+        () = context.device.wait_for_stall(|| context.cluster.is_permanently_rejected()) => {
+            Err(context.create_stall_error())
+        }
         () = wait_for_snapshot_detach(&context) => Ok(()),
     };
     if let Some(hold) = &context.hold {

@@ -113,6 +113,8 @@ pub enum HostError {
     /// The message comes from the gateway's process.
     #[error("{0}")]
     ReloadRefused(String),
+    #[error("the agent has cancelled the reload")]
+    ReloadCancelled,
     #[error("no gateway of {0} is running on this host")]
     NoRunningGateway(String),
 

@@ -192,6 +192,9 @@ pub struct MountNamespace {
     /// The creation time of the inode, which lasts while any descriptor or bind mount refers to it.
     #[serde(default)]
     pub inode_time: Option<SystemTime>,
+    /// The identifier of its root mount, which Linux 6.8 and later never reuse.
+    #[serde(default)]
+    pub root_mount_id: Option<u64>,
     /// The ids and start times of its oldest processes.
     pub processes: Vec<(i32, u64)>,
 }
@@ -200,7 +203,9 @@ impl MountNamespace {
     pub fn is_same_namespace(&self, other: &Self) -> bool {
         let has_same_inode_time = self.inode_time.is_some() && self.inode_time == other.inode_time;
         let has_common_process = self.processes.iter().any(|it| other.processes.contains(it));
-        self.inode == other.inode && (has_same_inode_time || has_common_process)
+        let has_same_root =
+            self.root_mount_id.is_some() && self.root_mount_id == other.root_mount_id;
+        self.inode == other.inode && (has_same_inode_time || has_common_process || has_same_root)
     }
 }
 

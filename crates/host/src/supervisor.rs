@@ -50,6 +50,11 @@ pub trait Supervisor: Sync {
         std::future::pending().await
     }
 
+    /// Returns once the process has given up the reload that it has requested. Cancel-safe.
+    async fn wait_for_transfer_cancellation(&self) {
+        std::future::pending().await
+    }
+
     /// Fails if this process could deadlock under memory pressure while it serves a kernel device.
     fn check_memory_protection(&self) -> Result<(), DeviceError>;
 

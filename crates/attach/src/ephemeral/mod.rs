@@ -52,7 +52,7 @@ async fn run_executor(
         biased;
         error = snapshot.wait_until_failed() => Err(error),
         Err(error) = execute_commands(&device, snapshot, overlay) => Err(error),
-        () = device.wait_for_stall() => Err(gateway.create_stall_error()),
+        () = device.wait_for_stall(|| false) => Err(gateway.create_stall_error()),
         result = detach => result,
     };
     if outcome.is_err() {

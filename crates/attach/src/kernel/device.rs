@@ -13,7 +13,7 @@ use futures::future::OptionFuture;
 use rustix::thread::{CapabilitySet, capabilities};
 use snapdisk_format::manifest::SectorSize;
 use snapdisk_runtime::{PeerCloseProbe, Task};
-use tokio::sync::{Mutex, oneshot};
+use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::timeout_at;
 
@@ -24,7 +24,9 @@ use super::netlink::{ConnectParameters, NbdNetlink};
 use super::request_load::{RequestLoad, is_resize_blocking};
 use super::scheduler::open_active_scheduler;
 use super::sector_size::get_device_size_bytes;
-use super::socket::{RequestTracker, STOP_TIMEOUT, create_connection, enlarge_send_buffer};
+use super::socket::{
+    InputControl, RequestTracker, STOP_TIMEOUT, create_connection, enlarge_send_buffer,
+};
 use crate::nbd_gateway::NbdGateway;
 use crate::transmission::ConnectionEnd;
 
@@ -39,6 +41,9 @@ const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// For a gateway that cannot resume, the kernel's request timeout exceeds the stall timeout by this
 /// much, so that it only fails the requests of a killed gateway.
 const REQUEST_TIMEOUT_MARGIN: Duration = Duration::from_secs(60);
+/// With a request timeout, the driver resends the requests of a closed socket only when it expires. So
+/// a longer stall timeout gets none. See `journal/volatile-device-resent-no-request.md`.
+const MAX_REQUEST_STALL_TIMEOUT: Duration = Duration::from_secs(10 * 60);
 
 /// A gateway that cannot resume must still have the time to replace a socket that the driver closes.
 const VOLATILE_RECONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -111,9 +116,12 @@ impl Driver {
             });
         }
         let (kernel_socket, connection) = DeviceConnection::create(gateway)?;
-        let (request_timeout, reconnect_timeout) = match is_resumable {
-            true => (Duration::ZERO, config.stall_timeout),
-            false => (config.stall_timeout + REQUEST_TIMEOUT_MARGIN, VOLATILE_RECONNECT_TIMEOUT),
+        let reconnect_timeout =
+            if is_resumable { config.stall_timeout } else { VOLATILE_RECONNECT_TIMEOUT };
+        let request_timeout = match is_resumable || config.stall_timeout > MAX_REQUEST_STALL_TIMEOUT
+        {
+            true => Duration::ZERO,
+            false => config.stall_timeout + REQUEST_TIMEOUT_MARGIN,
         };
         let identifier = backend_identifier.clone();
         let result = self.run_command(move |netlink| {
@@ -135,7 +143,9 @@ impl Driver {
             Some(path) if cause.kind() == io::ErrorKind::ResourceBusy => DeviceError::Busy(path),
             _ => describe_error("NBD_CMD_CONNECT")(cause),
         })?;
-        if is_resumable && let Err(error) = set_request_timeout(index, RESEND_INTERVAL) {
+        if request_timeout.is_zero()
+            && let Err(error) = set_request_timeout(index, RESEND_INTERVAL)
+        {
             tracing::warn!(%error, "cannot set io_timeout of nbd{index}: a resume after a crash can take 30 s");
         }
         let identity =
@@ -309,8 +319,8 @@ struct DeviceConnection {
     /// The last time at which the socket is known to have been open.
     open_at: Instant,
     tracker: RequestTracker,
-    /// Dropping it ends `task`, once that has answered every request that it has begun to read.
-    stop_guard: Option<oneshot::Sender<()>>,
+    /// A stop ends `task`, once that has answered every request that it has begun to read.
+    input: Arc<InputControl>,
 }
 
 impl DeviceConnection {
@@ -324,7 +334,7 @@ impl DeviceConnection {
 
     fn start(gateway: &NbdGateway, socket: UnixStream) -> Result<Self, DeviceError> {
         let tracker = RequestTracker::default();
-        let (connection, stop_guard) = create_connection(&socket, tracker.clone(), || true)
+        let (connection, input) = create_connection(&socket, tracker.clone(), || true)
             .map_err(describe_error("registering a socket"))?;
         let is_closed = connection.is_peer_closed.clone();
         let task = gateway.serve_transmission(connection);
@@ -336,7 +346,7 @@ impl DeviceConnection {
             probe: SocketProbe::default(),
             open_at: Instant::now(),
             tracker,
-            stop_guard: Some(stop_guard),
+            input,
         })
     }
 
@@ -460,7 +470,7 @@ impl Device {
         let socket =
             self.connection.socket.try_clone().map_err(describe_error("duplicating a socket"))?;
         drop(self.resize_lock.lock().await);
-        self.connection.stop_guard.take();
+        self.connection.input.set_stopping(true);
         let deadline = tokio::time::Instant::now() + STOP_TIMEOUT;
         let stop = timeout_at(deadline, OptionFuture::from(self.connection.task.as_mut())).await;
         self.connection.task = None;
@@ -482,7 +492,7 @@ impl Device {
 
     /// Serves the device again if [`Self::transfer_socket`] has been cancelled.
     pub async fn cancel_transfer(&mut self, gateway: &NbdGateway) -> Result<(), DeviceError> {
-        if self.connection.stop_guard.is_none() {
+        if self.connection.input.is_stopping() {
             self.transfer_socket(gateway, |_| ()).await?;
         }
         Ok(())

@@ -8,7 +8,7 @@ use std::time::Duration;
 use snapdisk_runtime::Task;
 
 use super::device_path::DevicePath;
-use super::request_load::has_pending_write;
+use super::request_load::may_have_pending_write;
 use crate::nbd_gateway::NbdGateway;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
@@ -31,7 +31,7 @@ impl<F: Fn() -> bool> IdleMonitor<F> {
         }
         runtime.sleep(SAMPLE_INTERVAL).await;
         let now = runtime.now();
-        let is_idle = (self.is_socket_open)() && !has_pending_write(self.path);
+        let is_idle = (self.is_socket_open)() && !may_have_pending_write(self.path);
         self.idle_sample_count = if is_idle { self.idle_sample_count + 1 } else { 0 };
         if self.idle_sample_count >= MIN_IDLE_SAMPLE_COUNT {
             device.record_idle_kernel_device(now);

@@ -63,10 +63,14 @@ impl RequestLoad {
     }
 }
 
-/// Reports whether the driver has sent a write or a discard that is unanswered. An unreadable counter
-/// counts as zero.
-pub(super) fn has_pending_write(path: DevicePath) -> bool {
-    read_counters(path, "inflight").get(1).is_some_and(|&count| count > 0)
+/// Reports whether the driver has sent a write or a discard that is unanswered, or may hold one that
+/// waits for a tag. An unreadable counter counts as zero.
+pub(super) fn may_have_pending_write(path: DevicePath) -> bool {
+    let [read_count, write_count] = read_counters(path, "inflight")[..] else { return false };
+    // The kernel wakes the waiters in batches, so one free tag proves nothing.
+    let are_tags_used =
+        || read_counters(path, "queue/nr_requests").first() <= Some(&(2 * read_count));
+    write_count > 0 || (read_count > 0 && are_tags_used())
 }
 
 fn read_counters(path: DevicePath, attribute: &str) -> Vec<u64> {

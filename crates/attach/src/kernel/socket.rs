@@ -4,22 +4,25 @@ use std::io::{self, Read};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use snapdisk_nbd::{Command, Request};
 use snapdisk_runtime::Connection;
 use snapdisk_runtime::system::create_unread_bytes_probe;
 use tokio::io::{AsyncRead, ReadBuf};
-use tokio::sync::oneshot;
+use tokio::time::{Sleep, sleep};
 
 use super::socket_io::{SocketReader, SocketWriter};
 
 /// Limits how long one request stops the others during a reload. It covers a failover.
 pub const STOP_TIMEOUT: Duration = Duration::from_secs(20);
+const REPLY_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const HEADER_BYTES: usize = Request::HEADER_BYTES;
 /// Holds a large request or reply, so that its sender need not wait for each part to be read.
 const SEND_BUFFER_BYTES: usize = 1 << 20;
@@ -33,23 +36,54 @@ pub fn is_peer_closed(socket: &impl AsFd) -> bool {
     poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|count| count > 0)
 }
 
-/// Once the sender is dropped, the input ends after the current request. Unlike other connections,
-/// this one never shuts its socket down. The input consists of requests once `is_negotiated` holds.
+/// Ends a connection's input between two requests, once they all have their replies. Until then, the
+/// connection reads no further request, and the stop can be cancelled.
+#[derive(Default)]
+pub(super) struct InputControl {
+    is_stopping: AtomicBool,
+    has_stopped: AtomicBool,
+    waker: AtomicWaker,
+    /// Without it, the input ends at once.
+    has_pending_reply: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
+}
+
+impl InputControl {
+    pub fn set_stopping(&self, is_stopping: bool) {
+        self.is_stopping.store(is_stopping, Ordering::SeqCst);
+        self.waker.wake();
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Ordering::SeqCst)
+    }
+
+    /// Reports whether the input has ended because of a stop, and not because of its client.
+    pub fn has_stopped(&self) -> bool {
+        self.has_stopped.load(Ordering::SeqCst)
+    }
+
+    pub fn set_reply_probe(&self, has_pending_reply: impl Fn() -> bool + Send + Sync + 'static) {
+        self.has_pending_reply.get_or_init(|| Box::new(has_pending_reply));
+    }
+}
+
+/// Unlike other connections, this one never shuts its socket down. The input consists of requests once `is_negotiated` holds.
 pub(super) fn create_connection(
     socket: &UnixStream,
     tracker: RequestTracker,
     is_negotiated: impl Fn() -> bool + Send + 'static,
-) -> io::Result<(Connection, oneshot::Sender<()>)> {
+) -> io::Result<(Connection, Arc<InputControl>)> {
     socket.set_nonblocking(true)?;
     enlarge_send_buffer(socket)?;
-    let (sender, receiver) = oneshot::channel();
+    let (control, probed_socket) = (Arc::<InputControl>::default(), Arc::new(socket.try_clone()?));
     let reader = RequestStream {
         socket: SocketReader::new(socket.try_clone()?)?,
         is_negotiated: Box::new(is_negotiated),
-        stop: Some(receiver),
+        control: control.clone(),
+        probed_socket: probed_socket.clone(),
+        reply_poll_timer: None,
         tracker,
     };
-    let probed_socket = Arc::new(socket.try_clone()?);
     let connection = Connection {
         reader: Box::new(reader),
         writer: Box::new(SocketWriter::new(probed_socket.clone())),
@@ -58,15 +92,43 @@ pub(super) fn create_connection(
         is_peer_closed: Arc::new(move || is_peer_closed(&probed_socket)),
         get_peer_idle_time: Arc::new(Default::default),
     };
-    Ok((connection, sender))
+    Ok((connection, control))
 }
 
 struct RequestStream {
     socket: SocketReader,
     is_negotiated: Box<dyn Fn() -> bool + Send>,
-    /// `None` once the stop has been requested.
-    stop: Option<oneshot::Receiver<()>>,
+    control: Arc<InputControl>,
+    probed_socket: Arc<UnixStream>,
+    reply_poll_timer: Option<Pin<Box<Sleep>>>,
     tracker: RequestTracker,
+}
+
+impl RequestStream {
+    /// Returns the number of bytes that may be read. Zero ends the input.
+    fn poll_read_limit(&mut self, context: &mut Context<'_>) -> Poll<usize> {
+        let control = &self.control;
+        control.waker.register(context.waker());
+        if control.has_stopped() {
+            return Poll::Ready(0);
+        } else if !control.is_stopping() {
+            return Poll::Ready(usize::MAX);
+        }
+        let remaining_bytes = self.tracker.0.lock().count_remaining_bytes();
+        // A write of a closed connection reads the remaining input before its reply, in search of DISC.
+        if remaining_bytes == 0
+            && control.has_pending_reply.get().is_some_and(|has_pending_reply| has_pending_reply())
+            && !is_peer_closed(&self.probed_socket)
+        {
+            let timer = self.reply_poll_timer.insert(Box::pin(sleep(REPLY_POLL_INTERVAL)));
+            if timer.as_mut().poll(context).is_ready() {
+                context.waker().wake_by_ref();
+            }
+            return Poll::Pending;
+        }
+        control.has_stopped.store(remaining_bytes == 0, Ordering::SeqCst);
+        Poll::Ready(remaining_bytes)
+    }
 }
 
 /// Follows the boundaries of the requests in a connection's input.
@@ -96,6 +158,14 @@ struct RequestPosition {
 }
 
 impl RequestPosition {
+    /// Returns the unread bytes of the current header, or else of the current payload.
+    fn count_remaining_bytes(&self) -> usize {
+        match self.header.len() {
+            0 => self.payload_bytes,
+            header_bytes => HEADER_BYTES - header_bytes,
+        }
+    }
+
     fn track_requests(&mut self, mut data: &[u8]) {
         loop {
             let payload_bytes = self.payload_bytes.min(data.len());
@@ -123,14 +193,9 @@ impl AsyncRead for RequestStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        self.stop.take_if(|stop| Pin::new(stop).poll(context).is_ready());
-        let Self { socket, is_negotiated, stop, tracker } = &mut *self;
+        let max_bytes = ready!(self.poll_read_limit(context));
+        let Self { socket, is_negotiated, tracker, .. } = &mut *self;
         let mut position = tracker.0.lock();
-        let max_bytes = match (stop, position.header.len()) {
-            (Some(_), _) => usize::MAX,
-            (None, 0) => position.payload_bytes,
-            (None, header_bytes) => HEADER_BYTES - header_bytes,
-        };
         let start = buffer.filled().len();
         let mut limited = tokio::io::AsyncReadExt::take(socket, max_bytes as u64);
         ready!(Pin::new(&mut limited).poll_read(context, buffer))?;

@@ -13,9 +13,10 @@ use futures::FutureExt;
 use snapdisk_runtime::Task;
 use snapdisk_runtime::system::{create_runtime, create_unread_bytes_probe};
 use tokio::net::UnixListener;
-use tokio::sync::oneshot;
 
-use super::socket::{RequestTracker, STOP_TIMEOUT, create_connection, is_peer_closed};
+use super::socket::{
+    InputControl, RequestTracker, STOP_TIMEOUT, create_connection, is_peer_closed,
+};
 use crate::abandoned_writes::{AbandonedWriteFilter, WriteGuard};
 use crate::listener::{MAX_CLIENT_COUNT, Negotiation, SocketServer};
 use crate::nbd_gateway::NbdGateway;
@@ -37,7 +38,7 @@ struct Client {
     negotiation: Arc<OnceLock<Negotiation>>,
     /// `None` once it has stopped between two requests.
     task: Option<Task<ConnectionEnd>>,
-    stop_guard: Option<oneshot::Sender<()>>,
+    input: Arc<InputControl>,
 }
 
 impl SocketClients {
@@ -72,6 +73,7 @@ impl SocketClients {
 
     /// Accepts connections, and continues stopped ones. They outlive the future, but not `self`.
     pub async fn serve_connections(&mut self, listener: &UnixListener) -> Infallible {
+        self.clients.iter().for_each(|client| client.input.set_stopping(false));
         loop {
             // A lack of descriptors delays a client, and does not close its connection.
             let server = &self.server;
@@ -96,6 +98,7 @@ impl SocketClients {
     }
 
     /// Answers the requests that have been read, and returns the connections once `gateway` can resume.
+    /// Cancel-safe.
     pub async fn stop_connections(
         &mut self,
         gateway: &NbdGateway,
@@ -107,7 +110,7 @@ impl SocketClients {
             let _ = runtime.timeout(HANDSHAKE_POLL_INTERVAL, self.wait_for_task()).await;
         }
         self.clients.retain(is_negotiated);
-        self.clients.iter_mut().for_each(|client| client.stop_guard = None);
+        self.clients.iter().for_each(|client| client.input.set_stopping(true));
         let wait_for_tasks = async {
             while self.clients.iter().any(|client| client.task.is_some()) {
                 self.wait_for_task().await;
@@ -144,7 +147,7 @@ impl SocketClients {
                 let Some(task) = &mut client.task else { continue };
                 let Poll::Ready(end) = task.poll_unpin(context) else { continue };
                 client.task = None;
-                if end != ConnectionEnd::EndOfInput || client.stop_guard.is_some() {
+                if end != ConnectionEnd::EndOfInput || !client.input.has_stopped() {
                     self.clients.remove(index);
                 }
                 return Poll::Ready(());
@@ -170,7 +173,7 @@ impl Client {
             write_guard,
             negotiation: Arc::new(negotiation),
             task: None,
-            stop_guard: None,
+            input: Arc::default(),
         }
     }
 
@@ -178,14 +181,16 @@ impl Client {
         if self.task.is_none() {
             let negotiation = self.negotiation.clone();
             let is_negotiated = move || negotiation.get().is_some();
-            let (connection, stop_guard) =
+            let (connection, input) =
                 create_connection(&self.socket, RequestTracker::default(), is_negotiated)?;
+            self.input = input.clone();
             let serve = server.clone().serve_client(
                 connection,
                 self.negotiation.clone(),
                 self.write_guard.clone(),
+                move |replies| input.set_reply_probe(replies.create_pending_probe()),
             );
-            (self.task, self.stop_guard) = (Some(server.runtime.spawn(serve)), Some(stop_guard));
+            self.task = Some(server.runtime.spawn(serve));
         }
         Ok(())
     }

@@ -259,6 +259,10 @@ impl Supervisor for Slot {
         self.status.wait_until(|status| matches!(status.transfer, Transfer::Requested)).await;
     }
 
+    async fn wait_for_transfer_cancellation(&self) {
+        self.status.wait_until(|status| matches!(status.transfer, Transfer::None)).await;
+    }
+
     async fn check_installed_program(&self) -> Result<()> {
         Err(HostError::ReloadRefused(
             "its agent reloads all attachments at once: run `snapdisk reload` in the agent's PID \
@@ -283,6 +287,6 @@ impl Supervisor for Slot {
             }
         }
         receiver.recv().ok();
-        HostError::ReloadRefused("the agent has cancelled the reload".into())
+        HostError::ReloadCancelled
     }
 }

@@ -121,7 +121,7 @@ impl Agent {
     }
 
     /// The next program would stall in an outage that this one may survive without a stall. Nor could it
-    /// open a snapshot that has been deleted, or a volume that renewed credentials do not cover.
+    /// open a volume that renewed credentials do not cover, and it may lack support for a deleted snapshot.
     async fn probe_cluster(&self) -> Result<()> {
         let deadline = Instant::now() + PROBE_TIMEOUT;
         let probe_slot = async |slot: Arc<Slot>| {
@@ -134,7 +134,7 @@ impl Agent {
             let probe = async {
                 match (is_stalled, gateway.get_export_info().is_read_only()) {
                     (false, _) => gateway.probe_cluster().await,
-                    // The resume of a deleted snapshot would disconnect its device.
+                    // A program of format version 4 would disconnect the device of a deleted snapshot.
                     (true, true) => gateway.probe_target().await,
                     (true, false) => Ok(()),
                 }

@@ -5,6 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::LazyLock;
 
 use procfs::process::{Process, all_processes};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use crate::state::MountNamespace;
 
@@ -30,5 +31,17 @@ pub fn identify_mount_namespace() -> Option<MountNamespace> {
     processes.sort_by_key(|&(id, start_time)| (start_time, id));
     let is_member = |id| list_mount_ids(Process::new(id)).any(|it| it == mount_id);
     let members = processes.into_iter().filter(|&(id, _)| is_member(id));
-    Some(MountNamespace { inode, inode_time, processes: members.take(MAX_PROCESS_COUNT).collect() })
+    let processes = members.take(MAX_PROCESS_COUNT).collect();
+    Some(MountNamespace {
+        inode,
+        inode_time,
+        root_mount_id: read_unique_root_mount_id(),
+        processes,
+    })
+}
+
+fn read_unique_root_mount_id() -> Option<u64> {
+    let mask = libc::STATX_MNT_ID_UNIQUE;
+    let status = statx(CWD, "/", AtFlags::empty(), StatxFlags::from_bits_retain(mask)).ok()?;
+    (status.stx_mask & mask != 0).then_some(status.stx_mnt_id)
 }

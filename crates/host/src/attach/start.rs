@@ -135,9 +135,11 @@ impl Attachment<'_> {
             gateway.flush_writes().await?;
             return Ok(None);
         }
-        // The previous program has checked the name before a reload.
-        if self.options.target.snapshot.is_some() && !self.is_reloaded {
-            check_snapshot_name(&gateway).await?;
+        // A reload, and an agent's restart, can only mean the snapshot that they have served.
+        let is_new_command = !self.is_reloaded && self.supervisor.may_attach();
+        if self.options.target.snapshot.is_some() && is_new_command {
+            let has_device = self.saved.record.device.as_ref().is_some_and(|it| it.is_configured());
+            check_snapshot_name(&gateway, has_device).await?;
         }
         Ok(Some(gateway))
     }
@@ -216,9 +218,9 @@ impl Attachment<'_> {
     }
 }
 
-/// Fails unless the target of `gateway` still names its snapshot. If that snapshot has been deleted,
-/// it detaches, which releases the holds of this process and of the dead one.
-async fn check_snapshot_name(gateway: &NbdGateway) -> Result<(), GatewayError> {
+/// Fails if the target of `gateway` names another snapshot, or names none while no device waits for the
+/// deleted one. It then detaches, which releases the holds of this process and of the dead one.
+async fn check_snapshot_name(gateway: &NbdGateway, has_device: bool) -> Result<(), GatewayError> {
     let timeout = gateway.get_config().attach_timeout;
     let result = tokio::time::timeout(timeout, gateway.probe_cluster()).await.map_err(|_| {
         let last_error = "no server resolved the snapshot's name".to_owned();
@@ -226,6 +228,10 @@ async fn check_snapshot_name(gateway: &NbdGateway) -> Result<(), GatewayError> {
     })?;
     match result {
         Err(GatewayError::SnapshotNameReused(_)) => gateway.detach().await.and(result),
+        Err(GatewayError::Rejected(message)) if has_device => {
+            tracing::warn!("resuming the device of a deleted snapshot: {message}");
+            Ok(())
+        }
         Err(GatewayError::Rejected(_)) => {
             gateway.detach().await.and(Err(GatewayError::AttachmentEnded))
         }

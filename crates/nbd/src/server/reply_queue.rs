@@ -110,6 +110,12 @@ impl ReplyQueue {
         (queue, ReplyWriter { writer, features, shared, replies: Vec::new() })
     }
 
+    /// Returns a function that reports whether a reserved reply has yet to be written.
+    pub fn create_pending_probe(&self) -> impl Fn() -> bool + Send + Sync + use<> {
+        let shared = self.0.shared.clone();
+        move || shared.capacity.available_permits() < CAPACITY_BYTES as usize
+    }
+
     /// Waits until the connection can buffer the reply. Await it before executing the request,
     /// so that a client that does not read its replies stalls only itself. Cancel-safe.
     pub async fn reserve(&self, cookie: Cookie, request: Request) -> ReplySlot {

@@ -38,8 +38,13 @@ pub struct TakenOver {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HandoverTrigger {
-    /// A write has waited since this reading of the gateway's monotonic clock.
-    Write { arrived_at: Duration },
+    Write {
+        /// The write has waited since this reading of the gateway's monotonic clock.
+        arrived_at: Duration,
+        /// It may have arrived this much later.
+        #[serde(default)]
+        uncertainty: Duration,
+    },
     /// The source's attachment has ended, and the gateway has a client.
     Detach,
     /// The call has no effect. It shows whether the handover has taken place, or is still possible.

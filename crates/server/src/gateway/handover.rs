@@ -8,6 +8,9 @@ use snapdisk_protocol::gateway::{
 use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_volume::volume::{HandoverCondition, Reply, Volume, VolumeError};
 
+/// The clocks of a gateway and an owner measure a write's age to within this fraction.
+const CLOCK_DRIFT_DIVISOR: u32 = 1000;
+
 /// Returns the answer to an incoming `request`, or `None` if the volume has no attachment of another
 /// running gateway. It changes nothing, so a cancelled migration needs no cleanup.
 pub(super) async fn find_handover_source(
@@ -84,11 +87,17 @@ impl VolumeRequest for HandOverAttachment {
         } = self.into();
         let condition = match trigger {
             None => HandoverCondition::Always,
-            Some(HandoverTrigger::Write { arrived_at }) => {
+            Some(HandoverTrigger::Write { arrived_at, uncertainty }) => {
                 let age = sent_at.saturating_sub(arrived_at);
                 let now = cluster.node.runtime.now();
                 let time = Instant(now.0.saturating_sub(age));
-                HandoverCondition::SourceIdleSince { time, arrived_at, follows_source_end }
+                let uncertainty = uncertainty.saturating_add(age / CLOCK_DRIFT_DIVISOR);
+                HandoverCondition::SourceIdleSince {
+                    time,
+                    uncertainty,
+                    arrived_at,
+                    follows_source_end,
+                }
             }
             Some(HandoverTrigger::Detach) => HandoverCondition::SoleIncomingGateway,
             Some(HandoverTrigger::Lookup) => HandoverCondition::Never,

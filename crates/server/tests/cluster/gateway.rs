@@ -9,6 +9,7 @@ mod idle_links;
 mod interrupted_attach;
 mod long_outage;
 mod lost_log_state;
+mod rejections;
 mod sector_size;
 pub mod shared_memory;
 mod snapshot_holds;

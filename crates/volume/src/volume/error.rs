@@ -35,6 +35,10 @@ pub enum VolumeError {
     #[error("the source has continued to write since the incoming gateway received its write")]
     SourceContinued,
     #[error(
+        "a server of format version 4 has forwarded the handover, which needs the owner itself"
+    )]
+    HandoverTriggerMissing,
+    #[error(
         "saving the source's writes took so long that the call for the handover may be obsolete"
     )]
     HandoverTimeout,

@@ -18,8 +18,9 @@ use super::{GatewayEndpoint, Volume, VolumeError};
 /// Below a gateway's `call_timeout`, so that its repeated calls do not accumulate. A forwarded call
 /// outlives its caller, which may have withdrawn it meanwhile.
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(5);
-/// A write that the source sent before the incoming gateway's write can arrive this much after it.
-const SOURCE_WRITE_DELAY: Duration = Duration::from_secs(1);
+/// A write of the source counts as later if it follows the waiting write by more than the uncertainty
+/// of their times, or by more than this.
+const MAX_ORDER_TOLERANCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum HandoverCondition {
@@ -28,6 +29,8 @@ pub enum HandoverCondition {
     SourceIdleSince {
         /// The arrival by the owner's clock, which is too late for a copy that was delayed in transit.
         time: Instant,
+        /// The write may have arrived this much after `time`.
+        uncertainty: Duration,
         /// The arrival by the gateway's clock, which is equal in all copies of a call.
         arrived_at: Duration,
         /// The gateway knew of the source's end before that arrival.
@@ -42,8 +45,9 @@ impl HandoverCondition {
     fn check_state(self, state: &State, incoming: AttachmentId) -> Result<(), VolumeError> {
         let refused_arrival = state.get_refused_arrival(incoming);
         match self {
-            // A forwarder of format version 4 drops the trigger, so this can be a refused call's copy.
-            Self::Always if refused_arrival.is_some() => Err(VolumeError::SourceContinued),
+            // A forwarder of format version 4 drops the trigger, so this is either a refused call's copy
+            // or a later call. The gateway repeats it, also on the owner.
+            Self::Always if refused_arrival.is_some() => Err(VolumeError::HandoverTriggerMissing),
             Self::Always => Ok(()),
             // The gateway has withdrawn this call or taken its refusal as final, whatever `time` is.
             Self::SourceIdleSince { arrived_at, .. } if Some(arrived_at) <= refused_arrival => {
@@ -54,12 +58,17 @@ impl HandoverCondition {
             {
                 Ok(())
             }
-            Self::SourceIdleSince { time, .. } => match state.get_last_gateway_write() {
-                Some(written_at) if written_at > time + SOURCE_WRITE_DELAY => {
-                    Err(VolumeError::SourceContinued)
+            Self::SourceIdleSince { time, uncertainty, .. } => {
+                // A time from before this epoch includes a message's delay, or the time without an owner.
+                let tolerance = match state.has_applied_gateway_write() {
+                    true => uncertainty.min(MAX_ORDER_TOLERANCE),
+                    false => MAX_ORDER_TOLERANCE,
+                };
+                match state.get_last_gateway_write() > Some(time + tolerance) {
+                    true => Err(VolumeError::SourceContinued),
+                    false => Ok(()),
                 }
-                _ => Ok(()),
-            },
+            }
             Self::SoleIncomingGateway if state.is_detach_uncontended() => Ok(()),
             Self::SoleIncomingGateway | Self::Never => Err(VolumeError::HandoverDeferred),
         }

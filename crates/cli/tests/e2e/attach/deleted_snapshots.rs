@@ -1,4 +1,4 @@
-//! A resume serves a snapshot only while the command's name still refers to it.
+//! A command resumes a deleted snapshot only for its device, and only while its name is free.
 
 use super::device::GuestGateway;
 use super::socket::{attach_volume, expect_chunk, write_chunk};
@@ -49,4 +49,23 @@ async fn device_of_a_deleted_snapshot_is_not_resumed() {
     );
     // The user of the first device must not see the content change.
     assert_ne!(guest.try_run_script(&format_read(&first.device)).await.exit_code, 0);
+}
+
+#[tokio::test]
+async fn device_of_a_deleted_snapshot_is_resumed_while_its_name_is_free() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    create_snapshot(&cluster, b'1').await;
+    let first = GuestGateway::attach_to_cluster(&guest, &cluster, "work@latest").await;
+    cluster.run_cli("snapshot delete work@latest").await.expect_success();
+    let script =
+        format!("exec 3<{}; sleep 1000 &>/dev/null & kill -KILL $(<gateway.pid)", first.device);
+    guest.run_script(&script).await;
+    first.wait_for_exit().await;
+
+    let second = GuestGateway::attach_to_cluster(&guest, &cluster, "work@latest").await;
+    let read = format!("dd if={} bs=4K count=1 iflag=direct status=none", first.device);
+    assert!(guest.run_script(&read).await == "1".repeat(4096));
+    second.terminate().await;
+    assert!(cluster.create_client().list_holds("work").await.unwrap().is_empty());
 }

@@ -453,7 +453,15 @@ async fn resume_of_one_of_several_devices_of_a_snapshot_needs_its_path() {
 
 #[tokio::test]
 async fn new_sandbox_leaves_the_snapshot_device_of_a_killed_gateway() {
-    let guest = Guest::boot().await;
+    attach_in_new_sandbox(Guest::boot().await).await;
+}
+
+#[tokio::test]
+async fn new_sandbox_leaves_the_snapshot_device_of_a_killed_gateway_on_linux_6_12() {
+    attach_in_new_sandbox(Guest::boot_linux_6_12().await).await;
+}
+
+async fn attach_in_new_sandbox(guest: Guest) {
     let cluster = start_cluster(1, "").await;
     cluster.run_cli("snapshot create work@one").await.expect_success();
     let (program, address) = ("unshare --mount snapdisk", &cluster.servers[0].nbd_address);
@@ -498,8 +506,7 @@ async fn snapshot_device_is_resumed_after_the_oldest_process_of_its_sandbox_has_
 }
 
 /// `retain_namespace` must keep the namespace of the only process `first.pid`, and set `path` to it.
-async fn resume_in_retained_namespace(retain_namespace: &str) {
-    let guest = Guest::boot().await;
+async fn resume_in_retained_namespace(guest: Guest, retain_namespace: &str) {
     let cluster = start_cluster(1, "").await;
     cluster.run_cli("snapshot create work@one").await.expect_success();
     let (program, address) = ("unshare --mount snapdisk", &cluster.servers[0].nbd_address);
@@ -525,16 +532,23 @@ async fn resume_in_retained_namespace(retain_namespace: &str) {
 
 #[tokio::test]
 async fn snapshot_device_is_resumed_after_all_processes_of_its_sandbox_have_exited() {
-    resume_in_retained_namespace("exec 9</proc/$(<first.pid)/ns/mnt; path=/proc/self/fd/9").await;
+    let script = "exec 9</proc/$(<first.pid)/ns/mnt; path=/proc/self/fd/9";
+    resume_in_retained_namespace(Guest::boot().await, script).await;
 }
 
-/// An open bug: nothing that the state lists distinguishes this namespace from a later one with its inode.
+const START_LATER_PROCESS: &str = "nsenter --mount --target $(<first.pid) sleep 1000 &>/dev/null &
+    until [[ $(</proc/$!/comm) == sleep ]]; do sleep 0.1; done; path=/proc/$!/ns/mnt";
+
+#[tokio::test]
+async fn snapshot_device_is_resumed_in_a_sandbox_with_only_later_processes_on_linux_6_12() {
+    resume_in_retained_namespace(Guest::boot_linux_6_12().await, START_LATER_PROCESS).await;
+}
+
+/// An open bug: before Linux 6.8, nothing distinguishes this namespace from a later one with its inode.
 #[tokio::test]
 #[should_panic(expected = "the resume was refused in the device's own sandbox")]
 async fn snapshot_device_is_resumed_in_a_sandbox_with_only_later_processes() {
-    let script = "nsenter --mount --target $(<first.pid) sleep 1000 &>/dev/null &
-        until [[ $(</proc/$!/comm) == sleep ]]; do sleep 0.1; done; path=/proc/$!/ns/mnt";
-    resume_in_retained_namespace(script).await;
+    resume_in_retained_namespace(Guest::boot().await, START_LATER_PROCESS).await;
 }
 
 #[tokio::test]
@@ -563,13 +577,23 @@ async fn device_is_served_if_the_parent_ignores_sigchld() {
     gateway.await.terminate().await;
 }
 
-/// An open bug: the driver resends a request only at its timeout, which must exceed every stall.
+#[tokio::test]
+async fn request_is_resent_after_the_driver_closes_the_socket_with_no_resume() {
+    expect_resend_with_no_resume("").await;
+}
+
+/// An open bug: with a request timeout, the driver resends a request only when that expires.
 #[tokio::test]
 #[should_panic(expected = "the request was not resent")]
-async fn request_is_resent_after_the_driver_closes_the_socket_with_no_resume() {
+async fn request_is_resent_with_no_resume_and_a_short_stall_timeout() {
+    expect_resend_with_no_resume("--stall-timeout 10m").await;
+}
+
+async fn expect_resend_with_no_resume(options: &str) {
     let guest = Guest::boot().await;
     let mut cluster = start_cluster(1, "").await;
-    GuestGateway::attach_to_cluster(&guest, &cluster, "work --device /dev/nbd0 --no-resume").await;
+    let arguments = format!("work --device /dev/nbd0 --no-resume {options}");
+    GuestGateway::attach_to_cluster(&guest, &cluster, &arguments).await;
     cluster.servers[0].process.pause();
     guest
         .run_script(&format!(

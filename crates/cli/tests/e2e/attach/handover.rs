@@ -487,3 +487,72 @@ async fn dead_source_and_incoming_gateway_of_one_host_resume_their_own_devices()
     incoming.terminate().await;
     source.terminate().await;
 }
+
+#[tokio::test]
+async fn write_that_waits_in_the_driver_does_not_replace_a_write_of_a_detached_source() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let source = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
+    let address = &cluster.servers[0].nbd_address;
+    let incoming = GuestGateway::attach(&guest, "incoming", address, "work --incoming").await;
+    let (old, new) = (&source.device, &incoming.device);
+    guest
+        .run_script(&format!(
+            "kill -KILL $(<incoming.pid)
+            dd if=/dev/zero of={new} bs=64K count=1 oflag=direct &>/dev/null &
+            sleep 3
+            head -c 64K /dev/urandom >data; dd if=data of={old} bs=64K oflag=direct conv=fsync"
+        ))
+        .await;
+    source.terminate().await;
+    let command = format!("timeout 60 snapdisk attach work --incoming --server {address}");
+    let output = guest.try_run_script(&command).await;
+    assert!(output.exit_code == 1 && output.text.contains("source has continued"), "{output:?}");
+    let next = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
+    guest
+        .run_script(&format!("dd if={} bs=64K count=1 iflag=direct | cmp data", next.device))
+        .await;
+}
+
+#[tokio::test]
+async fn write_that_waits_for_a_tag_does_not_replace_a_later_write_of_the_source() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let source = attach_volume(&cluster, "work --socket source").await;
+    let incoming = GuestGateway::attach_to_cluster(&guest, &cluster, "work --incoming").await;
+    let client = source.connect_client().await;
+    // An incoming gateway's reads wait for a proof of ownership.
+    cluster.set_store_faults(json!({ "is_unavailable": true })).await;
+    guest
+        .run_script(
+            "echo 4 >/sys/block/nbd0/queue/nr_requests
+            for index in {1..6}; do
+                dd if=/dev/nbd0 of=/dev/null bs=4K skip=$((8 * index)) count=1 iflag=direct &>/dev/null &
+            done
+            until grep -q '^ *4 ' /sys/block/nbd0/inflight; do sleep 0.05; done
+            dd if=/dev/zero of=/dev/nbd0 bs=64K count=1 oflag=direct &>/dev/null &
+            sleep 3",
+        )
+        .await;
+    // The write arrives during the outage, and is applied before the reads complete.
+    let end_outage = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        cluster.set_store_faults(json!({})).await;
+    };
+    tokio::join!(write_chunk(&client, 0, 1), end_outage);
+    let (exit_code, log) = incoming.wait_for_exit().await;
+    assert!(exit_code == 1 && log.contains("source has continued"), "{log}");
+    expect_chunk(&client, 0, 1).await;
+}
+
+#[tokio::test]
+async fn idle_kernel_device_takes_over_at_the_detach_of_the_source() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let mut source = attach_volume(&cluster, "work --socket source").await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, "work --incoming").await;
+    assert!(source.process.terminate().await.success());
+    guest
+        .run_script("until grep -q 'took the attachment over' gateway.log; do sleep 0.1; done")
+        .await;
+}

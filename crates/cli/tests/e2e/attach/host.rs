@@ -274,3 +274,45 @@ async fn concurrent_readers_do_not_report_a_killed_gateway_as_running() {
     };
     futures::future::join_all((0..4).map(scrape_exporter)).await;
 }
+
+/// A limit: nothing shows whether a resume will follow, and a failed request would corrupt the mount.
+#[tokio::test]
+#[should_panic(expected = "the request waits for a resume")]
+async fn request_of_a_killed_gateway_fails_without_an_operator() {
+    let guest = Guest::boot().await;
+    let mut cluster = start_cluster(1, "").await;
+    let arguments = "work --device /dev/nbd0 --stall-timeout 15s";
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+    cluster.servers[0].process.pause();
+    guest
+        .run_script(
+            "(dd if=/dev/nbd0 of=/dev/null bs=4K count=1 iflag=direct || touch failed) &>/dev/null &
+            until grep -q '[1-9]' /sys/block/nbd0/inflight; do sleep 0.05; done",
+        )
+        .await;
+    kill_gateway(&guest, &gateway).await;
+    let has_failed = guest.try_run_script("sleep 20; [[ -e failed ]]").await.exit_code == 0;
+    guest
+        .run_script("snapdisk host free --force work; until [[ -e failed ]]; do sleep 0.1; done")
+        .await;
+    assert!(has_failed, "the request waits for a resume");
+}
+
+/// A limit: without `--host-id`, the next boot looks like a clone whose original is cut off.
+#[tokio::test]
+#[should_panic(expected = "the attachment of the earlier boot refuses the host")]
+async fn rebooted_host_without_a_host_id_attaches_at_once() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
+    kill_gateway(&guest, &gateway).await;
+    simulate_boot(&guest).await;
+    let script =
+        format!("timeout 40 snapdisk attach work --server {}", cluster.servers[0].nbd_address);
+    let output = guest.try_run_script(&script).await;
+    assert!(
+        output.exit_code != RETRY_EXIT_CODE || !output.text.contains("is attached by"),
+        "the attachment of the earlier boot refuses the host"
+    );
+    assert!(output.text.contains("/dev/nbd"), "{output:?}");
+}

@@ -3,7 +3,7 @@
 use super::device::GuestGateway;
 use super::proxy::{Proxy, ProxyFault};
 use super::start_cluster;
-use crate::harness::{Cluster, Guest, connect_nbd};
+use crate::harness::{Cluster, Guest, connect_nbd, get_repository};
 
 const CREATE_MBR: &str = r"printf 'n\np\n1\n2048\n+32M\nw\n' | busybox fdisk -u /dev/nbd0";
 const CREATE_GPT: &str = "echo ,32M | sfdisk --quiet --label gpt /dev/nbd0";
@@ -256,4 +256,21 @@ async fn attach_that_gets_no_reply_to_its_request_keeps_the_sector_size() {
     let gateway = GuestGateway::attach(&guest, "gateway", &proxy.address, "work").await;
     let output = guest.run_script(&format!("blockdev --getss {}", gateway.device)).await;
     assert_eq!(output, "4096\n", "an attach without a device changed the sector size");
+}
+
+/// An open bug of that release: its gateway retries every rejection that does not end its attachment.
+#[tokio::test]
+#[should_panic(expected = "the gateway retried until its stall timeout")]
+async fn gateway_of_format_3_exits_at_the_refusal_of_its_sector_size() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    cluster.run_cli("volume create fixed --size 1GiB --sector-size 4096").await.expect_success();
+    let script = format!(
+        "{} attach fixed --sector-size 512 --stall-timeout 10s --server {}",
+        get_repository().join("target/test-tools/bin/snapdisk-format-3").display(),
+        cluster.servers[0].nbd_address
+    );
+    let output = guest.try_run_script(&script).await;
+    assert!(output.exit_code != 0 && output.text.contains("has 4096-byte sectors"), "{output:?}");
+    assert!(!output.text.contains("stall timeout"), "the gateway retried until its stall timeout");
 }

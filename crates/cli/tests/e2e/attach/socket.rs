@@ -3,7 +3,7 @@
 mod clones;
 mod forks;
 pub mod memory;
-mod reload;
+pub mod reload;
 mod sandboxes;
 pub mod single_writer;
 

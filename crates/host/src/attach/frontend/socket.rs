@@ -106,7 +106,13 @@ impl Frontend for SocketFrontend {
     }
 
     async fn transfer_clients(&mut self, attachment: &Attachment<'_>) -> Result<HostError> {
-        Ok(match self.clients.stop_connections(&self.gateway).await {
+        let result = tokio::select! {
+            result = self.clients.stop_connections(&self.gateway) => result,
+            () = attachment.supervisor.wait_for_transfer_cancellation() => {
+                return Ok(HostError::ReloadCancelled);
+            }
+        };
+        Ok(match result {
             Ok(clients) => {
                 let client_count = self.gateway.count_default_name_clients();
                 attachment.supervisor.replace_program(&Inheritance {

@@ -216,7 +216,8 @@ async fn send_takeover(
         attachment,
         holder: "incoming".into(),
         endpoint: EndpointId::new("incoming"),
-        trigger: arrival.map(|arrived_at| HandoverTrigger::Write { arrived_at }),
+        trigger: arrival
+            .map(|arrived_at| HandoverTrigger::Write { arrived_at, uncertainty: Duration::ZERO }),
         sent_at: arrival.unwrap_or_default() + Duration::from_secs(age_seconds),
         follows_source_end: false,
     });
@@ -237,9 +238,10 @@ fn late_copy_of_a_refused_call_does_not_displace_the_source() {
         for arrival_seconds in [100, 102] {
             assert_eq!(send_call(Some(arrival_seconds), 5).await, Some(Refusal::SourceContinued));
         }
-        for arrival_seconds in [Some(100), Some(102), Some(101), None] {
+        for arrival_seconds in [Some(100), Some(102), Some(101)] {
             assert_eq!(send_call(arrival_seconds, 0).await, Some(Refusal::SourceContinued));
         }
+        assert!(matches!(send_call(None, 0).await, Some(Refusal::Unavailable(_))));
         assert_eq!(get_holder(cluster).await.unwrap(), "source");
         assert_eq!(send_call(Some(110), 0).await, None);
         assert_eq!(get_holder(cluster).await.unwrap(), "incoming");
@@ -564,23 +566,120 @@ fn write_before_disc_starts_no_handover_after_a_long_partition() {
     });
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum UnreadCause {
+    Pause,
+    /// The write follows more reads than its connection's queue holds.
+    Backlog,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum LaterEvent {
+    None,
+    Detach,
+    WriteOfOtherConnection,
+}
+
+#[test]
+fn unread_write_of_an_open_connection_is_ordered_with_the_source() {
+    for cause in [UnreadCause::Pause, UnreadCause::Backlog] {
+        for event in [LaterEvent::None, LaterEvent::Detach, LaterEvent::WriteOfOtherConnection] {
+            for is_continued in [false, true] {
+                run_cluster(3, async |cluster| {
+                    order_unread_write(cluster, cause, event, is_continued).await
+                });
+            }
+        }
+    }
+}
+
+async fn order_unread_write(
+    cluster: &Cluster,
+    cause: UnreadCause,
+    event: LaterEvent,
+    is_continued: bool,
+) {
+    let source = Host::attach_source(cluster).await;
+    let incoming = Host::attach_incoming(cluster, "incoming").await;
+    let other_client = connect_client(cluster, "incoming").await;
+    cluster.sleep(2.0).await;
+    source.write_block(0, 2).await;
+    if cause == UnreadCause::Pause {
+        incoming.process.pause();
+    } else {
+        set_host_blocked(cluster, "incoming", true);
+        (0..1100).for_each(|_| drop(incoming.client.read(0, 1)));
+    }
+    let write = incoming.client.write(0, create_block(3));
+    cluster.sleep(3.0).await;
+    if is_continued {
+        source.write_block(0, 4).await;
+    }
+    match event {
+        LaterEvent::None => {}
+        LaterEvent::Detach => source.gateway.detach().await.unwrap(),
+        LaterEvent::WriteOfOtherConnection => drop(other_client.write(1 << 20, create_block(5))),
+    }
+    incoming.process.resume();
+    set_host_blocked(cluster, "incoming", false);
+    assert_eq!(write.await.is_ok(), !is_continued, "{cause:?}, {event:?}");
+    if is_continued && event != LaterEvent::Detach {
+        source.expect_block(0, 4).await;
+    }
+}
+
+/// The source saves the block of a write that has waited for 20 ms, and is then idle.
+async fn continue_source_at_once(cluster: &Cluster, is_partitioned: bool, is_moved: bool) {
+    let source = Host::attach_source(cluster).await;
+    let incoming = Host::attach_incoming(cluster, "incoming").await;
+    set_host_blocked(cluster, "incoming", is_partitioned);
+    let write = incoming.client.write(0, create_block(3));
+    cluster.sleep(0.02).await;
+    source.write_block(0, 2).await;
+    source.client.flush().await.unwrap();
+    if is_moved {
+        cluster.move_volume("v0", 0, 1).await;
+    }
+    cluster.sleep(3.0).await;
+    set_host_blocked(cluster, "incoming", false);
+    assert!(write.await.is_err(), "the waiting write has replaced a later one");
+    source.expect_block(0, 2).await;
+}
+
+#[test]
+fn waiting_write_does_not_replace_the_write_of_a_source_that_is_continued_at_once() {
+    for is_partitioned in [false, true] {
+        run_cluster(3, async |cluster| {
+            continue_source_at_once(cluster, is_partitioned, false).await
+        });
+    }
+}
+
+/// A forwarder of format version 4 drops the trigger, so the owner cannot tell the two calls apart.
+#[test]
+fn old_forwarder_does_not_fail_the_handover_after_a_refusal() {
+    run_cluster(1, async |cluster| {
+        let source = Host::attach_source(cluster).await;
+        let incoming = Host::attach_incoming(cluster, "incoming").await;
+        let state = incoming.gateway.get_resume_state();
+        cluster.sleep(10.0).await;
+        source.write_block(0, 2).await;
+        let refusal = send_takeover(cluster, &state, Some(100), 5).await;
+        assert_eq!(refusal, Some(Refusal::SourceContinued));
+        cluster.sleep(300.0).await;
+        let refusal = send_takeover(cluster, &state, None, 0).await;
+        assert!(matches!(refusal, Some(Refusal::Unavailable(_))), "{refusal:?}");
+        assert_eq!(send_takeover(cluster, &state, Some(400), 0).await, None);
+    });
+}
+
 mod known_issues {
     use super::*;
 
-    /// A forwarder of format version 4 drops the trigger, so the owner cannot tell the two calls apart.
+    /// The next owner knows the time of the source's write only to within the tolerance of 1 s.
     #[test]
-    #[should_panic(expected = "the next migration was refused")]
-    fn handover_through_an_old_forwarder_succeeds_after_a_refusal() {
-        run_cluster(1, async |cluster| {
-            let source = Host::attach_source(cluster).await;
-            let state = Host::attach_incoming(cluster, "incoming").await.gateway.get_resume_state();
-            cluster.sleep(10.0).await;
-            source.write_block(0, 2).await;
-            let refusal = send_takeover(cluster, &state, Some(100), 5).await;
-            assert_eq!(refusal, Some(Refusal::SourceContinued));
-            cluster.sleep(300.0).await;
-            let refusal = send_takeover(cluster, &state, None, 0).await;
-            assert_ne!(refusal, Some(Refusal::SourceContinued), "the next migration was refused");
-        });
+    #[should_panic(expected = "the waiting write has replaced a later one")]
+    fn source_that_is_continued_at_once_keeps_its_write_across_a_move() {
+        run_cluster(3, async |cluster| continue_source_at_once(cluster, true, true).await);
     }
 }

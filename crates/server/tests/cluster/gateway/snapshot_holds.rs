@@ -1,12 +1,14 @@
 //! A snapshot outlasts its deletion for the gateways that serve it.
 
+use snapdisk_emulator::DelayRange;
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::Schedule;
 use snapdisk_format::snapshot_hold::SnapshotHold;
-use snapdisk_protocol::gateway::{Call, OpenedSnapshot};
+use snapdisk_protocol::gateway::{Call, OpenedSnapshot, Refusal};
+use snapdisk_protocol::{Service, call_service, dial_server};
 use snapdisk_server::ServerConfig;
 use snapdisk_sim_runtime::DiskFaults;
-use snapdisk_store::{PutCondition, StoreBackend};
+use snapdisk_store::{Operation, PutCondition, StoreBackend};
 
 use super::snapshot_leases::send_gateway_call;
 use super::*;
@@ -451,4 +453,71 @@ fn hold_is_released_if_the_close_of_its_link_is_lost() {
 #[should_panic(expected = "a released hold remains")]
 fn hold_is_released_if_its_server_stops_after_a_lost_close() {
     release_hold_of_silent_link(true);
+}
+
+/// An open bug: the release leaves no record that names the hold.
+#[test]
+#[should_panic(expected = "a released hold has returned")]
+fn late_duplicate_does_not_restore_a_released_hold() {
+    run_long_scenario(
+        |_| {},
+        async |cluster| {
+            cluster.nodes[0].set_store_faults(FaultConfig {
+                key_substring: "/holds/".into(),
+                operations: vec![Operation::Put],
+                duplicate_probability: 1.0,
+                late_delay: DelayRange::from_millis(30_000, 30_000),
+                ..Default::default()
+            });
+            start_sandbox(cluster).await.gateway.detach().await.unwrap();
+            assert_eq!(count_objects(cluster, "/holds/"), 0);
+            delete_snapshot(cluster).await;
+            cluster.sleep(EXPIRY_SECONDS).await;
+            cluster.run_gc().await;
+            assert_eq!(count_objects(cluster, "/holds/"), 0, "a released hold has returned");
+        },
+    );
+}
+
+/// A limit: a lost host looks like one that is cut off, whose snapshot must stay.
+#[test]
+#[should_panic(expected = "the hold of a lost host remains")]
+fn hold_of_a_lost_host_is_released() {
+    run_long_scenario(
+        |_| {},
+        async |cluster| {
+            drop(start_sandbox(cluster).await);
+            delete_snapshot(cluster).await;
+            cluster.sleep(EXPIRY_SECONDS).await;
+            cluster.run_gc().await;
+            assert_eq!(count_objects(cluster, "/holds/"), 0, "the hold of a lost host remains");
+        },
+    );
+}
+
+/// A limit: the release by another copy of the gateway looks like this gateway's own.
+#[test]
+#[should_panic(expected = "the sandbox has lost its snapshot")]
+fn absent_clone_keeps_a_deleted_snapshot_after_the_detach_of_its_original() {
+    run_long_scenario(
+        |_| {},
+        async |cluster| {
+            let clone = start_sandbox(cluster).await;
+            let objects = cluster.objects.list_objects("volumes/");
+            let hold = objects.iter().find_map(|object| SnapshotHold::parse_key(&object.key));
+            delete_snapshot(cluster).await;
+            set_gateway_blocked(cluster, true);
+            restart_server(cluster).await;
+            let network = cluster.network.get_host_network("original");
+            let mut handshake = dial_server(&*network, &cluster.nodes[0].name).await.unwrap();
+            let call = Call::ReleaseHold(hold.unwrap());
+            let result: Result<(), Refusal> =
+                call_service(&mut handshake, Service::Gateway, &call).await.unwrap();
+            result.unwrap();
+            cluster.sleep(EXPIRY_SECONDS).await;
+            cluster.run_gc().await;
+            set_gateway_blocked(cluster, false);
+            clone.verify_content().await;
+        },
+    );
 }

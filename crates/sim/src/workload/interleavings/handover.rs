@@ -215,6 +215,15 @@ impl Round<'_> {
             last_value
         };
         let write_on_incoming = async {
+            // Only a write that a DISC follows can displace a source that still writes.
+            let client = incoming.gateway.connect_client().await?;
+            incoming.gateway.process.pause();
+            drop(client.write(INCOMING_OFFSET, create_block(NEW_VALUE)));
+            runtime.timeout(DELIVERY_DELAY, client.disconnect()).await.ok();
+            drop(client);
+            runtime.sleep(DELIVERY_DELAY).await;
+            incoming.gateway.process.resume();
+            runtime.timeout(MAX_STEP_DELAY, source.gateway.gateway.wait_until_failed()).await.ok();
             incoming.client.write(INCOMING_OFFSET, create_block(NEW_VALUE)).await.ok()?;
             self.restart_volume_owner(name).await
         };

@@ -172,6 +172,11 @@ impl State {
         self.users.last_gateway_write.or(self.users.inherited_gateway_write)
     }
 
+    /// Reports whether [`Self::get_last_gateway_write`] is a reading of this owner's own clock.
+    pub fn has_applied_gateway_write(&self) -> bool {
+        self.users.last_gateway_write.is_some()
+    }
+
     /// Returns the time since which this owner has itself seen no write of a gateway.
     pub fn get_gateway_idle_start(&self) -> Instant {
         let Users { last_gateway_write, inherited_gateway_write, epoch_start, .. } = self.users;

@@ -10,11 +10,13 @@ use futures::future::join_all;
 use reqwest::Method;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use serde_json::{Value, json};
-use snapdisk_nbd::Client;
-use tokio::io::AsyncReadExt;
+use snapdisk_nbd::{Client, Command, Cookie, Request};
+use snapdisk_runtime::Connection;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 
 use super::{Agent, connect_to_report};
+use crate::attach::socket::reload::{encode_write, open_connection};
 use crate::attach::socket::{attach_volume, expect_chunk, write_chunk};
 use crate::attach::{VOLUME_BYTES, start_cluster};
 use crate::harness::{Cluster, ClusterOptions, wait_until};
@@ -239,4 +241,55 @@ async fn panic_of_one_attachment_restarts_the_agent_and_a_second_one_suspends_it
         cluster.run_cli("detach faulty --force").await.expect_success();
     }
     assert!(agent.process.read_stderr().contains("a mapped page has a frame"));
+}
+
+/// An open bug: a panic replaces the program without a stop of its connections.
+#[tokio::test]
+#[should_panic(expected = "the panic has closed the connection of another attachment")]
+async fn panic_of_one_attachment_keeps_the_connections_of_the_others() {
+    let cluster = start_cluster(1, "").await;
+    let agent = Agent::start(&cluster, &[]).await;
+    cluster.create_volume("faulty", VOLUME_BYTES).await;
+    let client = agent.attach_and_connect("work").await;
+    let faulty_client = agent.attach_and_connect("faulty").await;
+    write_chunk(&faulty_client, 0, 1).await;
+    damage_page_table(&agent, "faulty");
+    faulty_client.write(0, vec![0; 4096].into()).await.unwrap_err();
+    client.read(0, 1).await.expect("the panic has closed the connection of another attachment");
+}
+
+#[tokio::test]
+async fn restart_resumes_a_deleted_snapshot() {
+    let cluster = start_cluster(1, "").await;
+    let mut agent = Agent::start(&cluster, &[]).await;
+    let writer = agent.attach_and_connect("work").await;
+    write_chunk(&writer, 0, 1).await;
+    cluster.run_cli("snapshot create work@s").await.expect_success();
+    let uri = agent.put_socket("work@s").await.1["uri"].clone();
+    write_chunk(&writer, 0, 2).await;
+    for command in ["snapshot delete work@s", "snapshot create work@s"] {
+        cluster.run_cli(command).await.expect_success();
+        agent.restart().await;
+        let info = agent.wait_for_state("work@s", "running").await;
+        assert_eq!(info["uri"], uri);
+        expect_chunk(&connect_to_report(&info).await, 0, 1).await;
+    }
+    agent.expect_detach("/work@s").await;
+    expect_chunk(&agent.attach_and_connect("work@s").await, 0, 2).await;
+}
+
+/// The agent does not count an unread reply as a stalled request, so the reload stops the connections.
+#[tokio::test]
+async fn cancelled_reload_continues_a_connection_that_awaits_a_reply() {
+    let cluster = start_cluster(1, "").await;
+    let agent = Agent::start(&cluster, &[]).await;
+    let client = agent.attach_and_connect("work").await;
+    let uri = agent.put_socket("work").await.1["uri"].as_str().unwrap().parse().unwrap();
+    let Connection { mut reader, mut writer, .. } = open_connection(&uri).await;
+    writer.write_all(&Request::new(Command::Read, 0, 16 << 20).encode(Cookie(1))).await.unwrap();
+    reader.read_u8().await.unwrap();
+    cluster.run_cli("reload").await.expect_failure("stalled requests");
+
+    writer.write_all(&encode_write(1)).await.unwrap();
+    wait_until("the write is applied", async || client.read(0, 1).await.unwrap()[0] == 1).await;
 }

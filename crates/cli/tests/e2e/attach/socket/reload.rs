@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use rustix::process::{Pid, Signal, kill_process};
-use snapdisk_nbd::{ClientHandshake, Command, Cookie, Request};
+use snapdisk_nbd::{ClientHandshake, Command, Cookie, NbdUri, Request};
 use snapdisk_runtime::system::SystemNetwork;
 use snapdisk_runtime::{Connection, Network};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -16,12 +16,16 @@ use crate::harness::{Cluster, Process, get_repository, wait_until};
 const REPLY_BYTES: usize = 16;
 
 async fn open_socket(attachment: &Attachment) -> Connection {
-    let connection = SystemNetwork.connect(&attachment.uri.address).await.unwrap();
-    let handshake = ClientHandshake::start(connection).await.unwrap();
-    handshake.open_export(&attachment.uri.export_name).await.unwrap().connection
+    open_connection(&attachment.uri).await
 }
 
-fn encode_write(value: u8) -> Vec<u8> {
+pub async fn open_connection(uri: &NbdUri) -> Connection {
+    let connection = SystemNetwork.connect(&uri.address).await.unwrap();
+    let handshake = ClientHandshake::start(connection).await.unwrap();
+    handshake.open_export(&uri.export_name).await.unwrap().connection
+}
+
+pub fn encode_write(value: u8) -> Vec<u8> {
     let header = Request::new(Command::Write, 0, CHUNK_BYTES).encode(Cookie(0));
     [&header[..], &vec![value; CHUNK_BYTES as usize]].concat()
 }

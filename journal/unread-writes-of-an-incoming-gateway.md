@@ -1,0 +1,44 @@
+# Unread writes of an incoming gateway replaced later writes of the source
+
+**Found by** an independent test, by a model: the first three histories. The fourth was the known limit of [the previous fix](waiting-write-of-a-kernel-device.md).
+
+| History | Cause |
+|---|---|
+| A write waits in the driver of a dead gateway. The source saves that block and detaches, and the gateway is resumed. | The gateway followed the detach before it had read the write, and that handover compares no times. The model forbade this step, but no code did. |
+| A write arrives at a paused socket gateway, and its connection stays open. | It got the time at which it was read. |
+| A write waits behind 128 stalled reads of a device. | It has no tag, so `inflight` omits it, and the device counted as free of writes. |
+| The source is continued within 1 s of the write, and is then idle. | The owner tolerated 1 s, however exact the two times were. |
+
+**Fix.** One rule replaces the times of single writes. The gateway knows for each client the last time at which it had no write, read or unread.
+
+- A handover for a write carries the earliest of those times, so a new write of one connection cannot admit an old one of another.
+- A handover without a write waits until every client has been without one after the source's end.
+- A socket's client has no write while its socket is empty. A device has none while `inflight` has none and under half of its tags are used. One free tag would not do, since the kernel wakes the waiters in batches.
+- The call also carries the time until the write was read. The owner tolerates only that, plus a thousandth of the write's age for the drift of the clocks, and at most 1 s.
+  A migration's source has all its replies before the destination starts, so a running gateway needs no further tolerance.
+
+`models/handover.pml` has no error in 454,938 states, and fails with the first history's step.
+
+| Option | Verdict |
+|---|---|
+| After the handover, compare each write with the time in the answer | Not built. The source has lost its disk by then, and that time is too late by an eighth of the idle time and by any failover. |
+| No tolerance at all | Not built. A device's time is up to 50 ms early, which exceeds the switchover of a small guest. |
+| Refuse only a write that overlaps one of the source | Not built. The owner would record ranges on each write, and a database rewrites its last block at once after a migration. |
+
+**What no rule can fix.** If the gateway does not run from t to t + d, "the source writes, then the destination" and the reverse give it the same observations. A rule must fail the guest in the first history, or lose the write in the second.
+It fails the guest for d above 1 s. The same holds for a next owner, whose time of the source's write includes a message's delay or the time without an owner.
+`source_that_is_continued_at_once_keeps_its_write_across_a_move` is expected to fail.
+
+**Cost.** A source that still writes now keeps the volume, and the destination gets EIO, also if the handover would take under 1 s. So does a legitimate migration that completes over 1 s into a pause of a socket's gateway,
+or into a backlog of one of its connections, if the source writes in that time. The handover after a detach takes one more call, and up to 50 ms for a device. Nothing changes after the handover.
+
+**Tests.** `unread_write_of_an_open_connection_is_ordered_with_the_source`, `waiting_write_does_not_replace_the_write_of_a_source_that_is_continued_at_once`, and with the kernel's driver
+`write_that_waits_in_the_driver_does_not_replace_a_write_of_a_detached_source` and `write_that_waits_for_a_tag_does_not_replace_a_later_write_of_the_source`.
+The simulator's round with two writing hosts now starts its handover with a write and `DISC`, which keeps the tolerance, so that it still commits beside a writing source.
+The new rule has no mutation, since under random failovers the remaining second would be reported too.
+
+## A forwarder of format version 4 after a refusal
+
+Such a server drops the call's condition, so the owner cannot tell a refused call's copy from the next migration, and refused both for good. It now answers that it is unavailable for this call.
+That is as safe, and the gateway repeats the call on the owner itself. A limit on the refusal's age was rejected, since a forwarder can hold a copy for a whole outage.
+The test is `old_forwarder_does_not_fail_the_handover_after_a_refusal`.
