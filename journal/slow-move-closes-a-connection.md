@@ -1,7 +1,4 @@
-# A slow move on an overloaded host closes a plain connection
-
-**Open.** It is a case of the known issue "a plain connection lags by 1 to 2 s beside another writer", whose test is
-`delayed_connection_survives_beside_another_writer`. No test has a slow move as its trigger.
+# A slow move closed a plain connection
 
 **Found by** one failure each of `rolling_upgrade_from_format_4_loses_no_write` and `planned_moves_and_restarts_lose_no_write` in one CI run, at a load average
 of about 80 on 32 cores: "the running server closed a connection". A repetition of the first test failed in the same way.
@@ -14,7 +11,7 @@ of about 80 on 32 cores: "the running server closed a connection". A repetition 
 | Planned moves | Both `4f6ed1d4` | 1.1 s, most of it before the end of the move | Its overlapping write was only 10 ms old, but was sent 1.6 s after the start of the stall. |
 | Upgrade, repetition | `4f6ed1d4`, and the release of format 4 | 1.5 s, most of it after the move. Another volume of the old owner also stalled for 0.9 s. | It had two new writes, 1.6 s after the start of the stall. |
 
-The log does not name the refused write, so the following is inferred from the clients' histories and the code. A connection's socket is not read during a move.
+The log does not name the refused write, so the following is inferred from the clients' histories and the code. A connection's socket was not read during a move.
 After about 1 s of that, `SendTimeBound::record_empty` assumes that the client's kernel holds old requests, and keeps the bound from before the stall while requests
 arrive back to back. That bound lags by up to 0.4 s. So from about 1.6 s after the start of the stall, even a new write counts as 2 s old, and is refused
 if another connection then writes its range. The checker is right: a healthy client lost its connection. It reported no lost write up to that point.
@@ -37,5 +34,36 @@ The three release builds ran four times each, at the same time, on three cores t
   Setting `MAX_EXCLUSIVE_LOW_PRIORITY_DURATION` to zero is untried. It would not have helped in either upgrade test.
 - The third close came 1.2 s after the move, which is the longest wait for older requests. That was a coincidence: reads had stalled too, and they do not wait.
 
-**Left to try.** A forwarder or old owner could keep reading its sockets during a move, up to its memory budget, so that each request keeps its real age.
-That would address the second failure, but neither writes that are really 1.6 s old nor a stalled process. Ignoring the time of a move is unsafe, since a client can abandon a write in it.
+The same cause closed a connection whose last reply waited 3 s for the detection of a shard's outage, while the others had followed the volume.
+
+## The rule
+
+A write X may be refused only if an overlapping write Y can be its replacement, so only if Y may have been *sent* 2 s after X was. A move made the server's bounds on both times useless:
+X counted as sent when its socket was last read, and Y when it was applied. Three changes keep the bounds narrow, and apply the writes in their order.
+
+| Change | It is needed when |
+|---|---|
+| A server reads a connection's requests ahead during a pause, until the next owner has the connection, and while that owner catches up. The payloads use the forwarding budget, up to 8 MiB for each connection. | a request is sent during or right after the stall |
+| The history keeps the arrival time of such a write, and compares that with other writes' resend times. A forwarder passes it on as an age. | two old writes overlap |
+| For 1.2 s, the next owner makes a write wait for all requests that are 0.5 s older, and for the writers that have yet to follow the volume. | a new write overlaps an old one |
+
+A gateway's socket has had this rule before, from samples of its length.
+
+| Other option, compared by reasoning | Why not |
+|---|---|
+| Ignore the time of a move | A client can abandon a write in it. |
+| Sample the socket's length, as a gateway does | A TCP window closes after about 64 KiB, and the client's kernel then holds requests of unknown age. The fault test's queues are larger. |
+| Acknowledge the older write without an effect | A wrong bound then loses an acknowledged write, as [an earlier prototype](write-abandoned-before-the-stall-limit.md) did with two stopped clocks. |
+| Only wait for absent connections | [That was tried](write-abandoned-before-the-stall-limit.md), and closed the waiting connection, whose socket was not read meanwhile. |
+| Read ahead in every stall | Backpressure would fill the forwarding budget. |
+| Let the owner subtract the age from the time at which it reads the write | A link that waits for older requests would lose that accuracy. So the age is relative to the link's first control request. |
+
+**Stopped clocks.** A stop of the forwarder's clock only lowers the age, which is safe. A stop of the owner's makes the arrival too early on its clock. So a write that can have waited in a detected stop ignores all arrival times,
+and a delayed write gets no reply if such a stop is detected after an overlapping write was applied.
+
+**Tests.** `abandoned_writes/slow_moves.rs`, and `connections_survive_a_move_at_the_start_of_an_outage`, which was an expected failure.
+
+**Cost.** If a writer closes during a move, or its forwarder is paused, the other connections' writes wait for up to 1.2 s after that move. Forwarded writes need format version 5 for the second change.
+
+**Limits.** A connection with over 8 MiB of writes in flight is still not read to its end (`overlapping_writers_with_large_backlogs_survive_a_slow_move` is expected to fail), and one that follows 1.2 s after the first is not awaited.
+The next owner has only the times of application of the previous one's writes. A stall that is no move, such as a paused process, [still closes connections](limits-of-abandoned-writes.md#4-a-healthy-connection-is-closed).

@@ -10,6 +10,10 @@ pub enum Feature {
     Backups,
     /// The source of a move checks its target until the release.
     MoveTargetChecks,
+    /// A forwarder tells the next owner how long a move has delayed each write.
+    MovedWriteAges,
+    /// [`crate::manifest::ClientConnection::is_write_through`].
+    WriteThroughConnections,
     /// A forced deletion asks each server to repair the damaged manifest of a volume that it owns.
     OwnerRepair,
     /// Every collector keeps a snapshot that has a hold, so its gateway needs no lease.
@@ -91,6 +95,7 @@ impl Feature {
         match self {
             Self::Backups => 4,
             Self::MoveTargetChecks | Self::OwnerRepair => 5,
+            Self::MovedWriteAges | Self::WriteThroughConnections => 5,
             Self::SnapshotHolds => 4,
             Self::ColocatedNames => 4,
             Self::ChildEntries | Self::MaintenanceRecords | Self::ChangeReports => 4,

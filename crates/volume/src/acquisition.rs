@@ -138,7 +138,7 @@ impl Acquirer {
 
     fn is_write_back_session_expected(&self, next: &Manifest) -> bool {
         let handshakes = self.write_back_handshakes.lock();
-        !next.connections.is_empty()
+        next.connections.iter().any(|connection| !connection.is_write_through)
             || handshakes.iter().filter_map(Weak::upgrade).any(|id| *id == next.id)
     }
 

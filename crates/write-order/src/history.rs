@@ -13,7 +13,7 @@ use snapdisk_runtime::Instant;
 
 use self::forgotten_writes::{ForgottenWrites, LastWrites};
 use self::overlap_filter::OverlapFilter;
-use crate::rule::{ConnectionId, WriteOrder, is_overlap};
+use crate::rule::{ConnectionId, WriteEvidence, WriteOrder, is_overlap};
 
 /// More than the writes that a client has in flight on all its connections.
 const MAX_RECENT_WRITE_COUNT: usize = 2048;
@@ -24,6 +24,8 @@ const TIME_STEP: Duration = Duration::from_nanos(1);
 struct RecentWrite {
     writer: ConnectionId,
     time: Instant,
+    /// See [`WriteEvidence::sent_before`].
+    sent_before: Option<Instant>,
     range: Range<u64>,
 }
 
@@ -124,20 +126,54 @@ impl WriteHistory {
     pub fn get_end_time(&self) -> Instant {
         self.latest.last_time + TIME_STEP
     }
-}
 
-impl WriteOrder for WriteHistory {
-    type Position = Instant;
-
-    fn has_conflict(&self, writer: ConnectionId, range: &Range<u64>, since: Instant) -> bool {
+    /// Like [`WriteOrder::has_conflict`], but skips the writes that were sent before `resend_time`.
+    pub fn has_conflict_sent_after(
+        &self,
+        writer: ConnectionId,
+        range: &Range<u64>,
+        since: Instant,
+        resend_time: Option<Instant>,
+    ) -> bool {
         if self.latest.get_other_time(writer) < since {
             return false;
         }
         let disjoint_count = self.filter.as_ref().map_or(0, |it| it.count_disjoint_writes(range));
         let candidates = self.recent.range(..self.recent.len().saturating_sub(disjoint_count));
         let mut later_writes = candidates.rev().take_while(|write| write.time >= since);
-        self.forgotten.has_conflict(writer, range, since)
-            || later_writes.any(|write| write.writer != writer && is_overlap(&write.range, range))
+        let is_conflict = |write: &RecentWrite| {
+            write.writer != writer
+                && is_overlap(&write.range, range)
+                && write.sent_before.zip(resend_time).is_none_or(|(sent, resend)| sent >= resend)
+        };
+        self.forgotten.has_conflict(writer, range, since) || later_writes.any(is_conflict)
+    }
+
+    fn add_write(&mut self, mut write: RecentWrite) {
+        if self.recent.len() == MAX_RECENT_WRITE_COUNT
+            && let Some(oldest) = self.recent.pop_front()
+        {
+            self.forgotten.add_write(oldest.writer, oldest.time, oldest.range);
+        }
+        write.time = write.time.max(self.get_end_time());
+        self.latest.add_write(write.writer, write.time);
+        if let Some(filter) = &mut self.filter {
+            filter.add_write(&write.range);
+        }
+        self.recent.push_back(write);
+    }
+}
+
+impl WriteOrder for WriteHistory {
+    type Position = Instant;
+
+    fn has_conflict(&self, writer: ConnectionId, range: &Range<u64>, since: Instant) -> bool {
+        self.has_conflict_sent_after(writer, range, since, None)
+    }
+
+    fn has_replacement(&self, evidence: &WriteEvidence<Instant>) -> bool {
+        let WriteEvidence { writer, ref range, resend_at, resend_time, .. } = *evidence;
+        self.has_conflict_sent_after(writer, range, resend_at, resend_time)
     }
 
     fn get_min_evidence_time(&self) -> Instant {
@@ -145,17 +181,12 @@ impl WriteOrder for WriteHistory {
     }
 
     fn record_write(&mut self, writer: ConnectionId, range: Range<u64>, time: Instant) {
-        if self.recent.len() == MAX_RECENT_WRITE_COUNT
-            && let Some(oldest) = self.recent.pop_front()
-        {
-            self.forgotten.add_write(oldest.writer, oldest.time, oldest.range);
-        }
-        let write = RecentWrite { writer, time: time.max(self.get_end_time()), range };
-        self.latest.add_write(writer, write.time);
-        if let Some(filter) = &mut self.filter {
-            filter.add_write(&write.range);
-        }
-        self.recent.push_back(write);
+        self.add_write(RecentWrite { writer, time, sent_before: None, range });
+    }
+
+    fn record_accepted_write(&mut self, evidence: &WriteEvidence<Instant>) {
+        let WriteEvidence { writer, ref range, received_at: time, sent_before, .. } = *evidence;
+        self.add_write(RecentWrite { writer, time, sent_before, range: range.clone() });
     }
 }
 

@@ -30,6 +30,11 @@ pub struct WriteEvidence<P> {
     pub received_at: Instant,
     /// The client cannot have abandoned the write before this position, except by closing.
     pub resend_at: P,
+    /// Present if a move has delayed the write: the client sent it before this time.
+    pub sent_before: Option<Instant>,
+    /// Another write whose `sent_before` precedes this time is no replacement of this one, even if it
+    /// was applied after `resend_at`. `None` if a clock stop can have made such a time too early.
+    pub resend_time: Option<Instant>,
     pub status: ConnectionStatus,
     /// The connection was still open at this position.
     pub open_at: P,
@@ -75,6 +80,11 @@ pub trait WriteOrder {
     fn has_conflict(&self, writer: ConnectionId, range: &Range<u64>, since: Self::Position)
     -> bool;
 
+    /// Reports whether another connection may have written a replacement of the write of `evidence`.
+    fn has_replacement(&self, evidence: &WriteEvidence<Self::Position>) -> bool {
+        self.has_conflict(evidence.writer, &evidence.range, evidence.resend_at)
+    }
+
     /// Evidence whose `received_at` precedes the result is outdated.
     fn get_min_evidence_time(&self) -> Instant {
         Instant::default()
@@ -83,6 +93,11 @@ pub trait WriteOrder {
     /// Adds a write without any check.
     fn record_write(&mut self, writer: ConnectionId, range: Range<u64>, time: Instant);
 
+    /// Adds the write of `evidence` without any check.
+    fn record_accepted_write(&mut self, evidence: &WriteEvidence<Self::Position>) {
+        self.record_write(evidence.writer, evidence.range.clone(), evidence.received_at);
+    }
+
     /// Records the write of `evidence`, unless it could replace data that its client sent later.
     /// The caller must apply a recorded write before it applies any other.
     fn try_record_write(
@@ -90,7 +105,7 @@ pub trait WriteOrder {
         evidence: &WriteEvidence<Self::Position>,
     ) -> Result<(), WriteRefusal> {
         let has_conflict = |since| self.has_conflict(evidence.writer, &evidence.range, since);
-        if has_conflict(evidence.resend_at) {
+        if self.has_replacement(evidence) {
             return Err(WriteRefusal::Superseded);
         }
         match evidence.status {
@@ -108,7 +123,7 @@ pub trait WriteOrder {
         if evidence.clock_checked_at.is_some_and(has_conflict) {
             return Err(WriteRefusal::ClockUnchecked);
         }
-        self.record_write(evidence.writer, evidence.range.clone(), evidence.received_at);
+        self.record_accepted_write(evidence);
         Ok(())
     }
 }
@@ -137,6 +152,8 @@ mod tests {
             range: 0..100,
             received_at: AFTER,
             resend_at: AFTER,
+            sent_before: None,
+            resend_time: Some(AFTER),
             status: Open,
             open_at: AFTER,
             confirmed_at: Some(AFTER),
@@ -157,7 +174,10 @@ mod tests {
     fn each_position_refuses_only_a_write_that_overlaps_a_later_one() {
         assert_eq!(submit_write(create_evidence()), Ok(()));
         for (evidence, expected) in [
-            (WriteEvidence { resend_at: BEFORE, ..create_evidence() }, WriteRefusal::Superseded),
+            (
+                WriteEvidence { resend_at: BEFORE, resend_time: Some(BEFORE), ..create_evidence() },
+                WriteRefusal::Superseded,
+            ),
             (
                 WriteEvidence { open_at: BEFORE, ..create_evidence() },
                 WriteRefusal::EvidenceOutdated,
@@ -177,6 +197,26 @@ mod tests {
         ] {
             assert_eq!(submit_write(evidence.clone()), Err(expected));
             assert_eq!(submit_write(WriteEvidence { range: 100..200, ..evidence }), Ok(()));
+        }
+    }
+
+    #[test]
+    fn write_that_was_sent_before_the_resend_time_is_no_replacement() {
+        let sent_before = Instant(Duration::from_secs(3));
+        for (resend_time, expected) in [
+            (Some(BEFORE), Ok(())),
+            (Some(sent_before), Err(WriteRefusal::Superseded)),
+            (None, Err(WriteRefusal::Superseded)),
+        ] {
+            let mut history = WriteHistory::new(Instant(Duration::from_secs(1)));
+            history.record_accepted_write(&WriteEvidence {
+                writer: OTHER_WRITER,
+                received_at: OTHER_WRITE_TIME,
+                sent_before: Some(sent_before),
+                ..create_evidence()
+            });
+            let evidence = WriteEvidence { resend_at: BEFORE, resend_time, ..create_evidence() };
+            assert_eq!(history.try_record_write(&evidence), expected);
         }
     }
 

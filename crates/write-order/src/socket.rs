@@ -211,6 +211,8 @@ impl SocketOrder {
             range,
             received_at: arrival.latest,
             resend_at: SocketPosition::Arrival(arrival.earliest + RESEND_DELAY),
+            sent_before: None,
+            resend_time: None,
             status,
             open_at: SocketPosition::LastOpen,
             confirmed_at: None,

@@ -24,6 +24,9 @@ pub struct ClientConnection {
     /// That server was shutting down, so the connection does not outlast its log.
     #[serde(default)]
     pub is_server_stopping: bool,
+    /// No write of it is acknowledged before it is durable. See [`crate::Feature::WriteThroughConnections`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_write_through: bool,
     pub has_written: bool,
     /// No other connection has written since this one can have sent its next write.
     pub is_sole_writer: bool,

@@ -79,6 +79,14 @@ impl Backend {
         }
     }
 
+    /// Returns once a move can block the admission or submission of a request. A link never does.
+    pub async fn wait_for_move(&self) {
+        match self {
+            Self::Local(backend) => backend.wait_for_move().await,
+            Self::Remote(_) => std::future::pending().await,
+        }
+    }
+
     pub async fn wait_until_ended(&self) -> BackendEnd {
         match self {
             Self::Local(backend) => backend.wait_until_ended().await,

@@ -1,7 +1,10 @@
 //! Reads a connection's requests, and submits them in that order to its current backend.
 
+mod read_ahead;
+
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::future::ready;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -12,16 +15,15 @@ use snapdisk_nbd::{
     Command, CommandFlags, Cookie, ErrorCode, ExportInfo, Features, ReplyQueue, ReplySlot, Request,
     RequestReader, ServerTransmission,
 };
-use snapdisk_runtime::{BatchLimiter, run_with_inline_wakes};
+use snapdisk_runtime::{BatchLimiter, Instant, run_with_inline_wakes};
 
 use super::backend::Backend;
 use super::context::ConnectionContext;
 use super::error::ConnectionError;
 use super::in_flight::{BackendEnd, InFlight, PendingRequest};
-use super::link::{Binding, decode_control_request, encode_control_response};
+use super::link::{Binding, decode_age_request, decode_control_request, encode_control_response};
 use super::origin::Origin;
 use super::registry::ClientGuard;
-use crate::export::Reservation;
 
 /// The kind of the connection's peer.
 pub(super) enum Role {
@@ -70,6 +72,14 @@ pub(super) struct Dispatcher<'a> {
     origin: Origin,
     role: Role,
     incoming: Option<Incoming>,
+    /// The requests that an earlier backend has released or that were read ahead, by their numbers.
+    queue: BTreeMap<u64, PendingRequest>,
+    /// The last value that was passed to the monitor's `set_queued_resend_time`.
+    queued_resend_time: Option<Instant>,
+    /// On a link: the time at which its first control request was read.
+    first_control_request_at: Option<Instant>,
+    /// On a link: the result of the age request that precedes the next request.
+    forwarded_arrival: Option<Instant>,
     request_count: u64,
     is_disconnecting: bool,
 }
@@ -94,6 +104,10 @@ impl<'a> Dispatcher<'a> {
             origin,
             role,
             incoming: None,
+            queue: BTreeMap::new(),
+            queued_resend_time: None,
+            first_control_request_at: None,
+            forwarded_arrival: None,
             request_count: 0,
             is_disconnecting: false,
         };
@@ -121,9 +135,9 @@ impl<'a> Dispatcher<'a> {
         mut backend: Backend,
         in_flight: &InFlight,
     ) -> Result<bool, ConnectionError> {
-        let mut released = BTreeMap::new();
+        let (context, origin) = (self.context, self.origin.clone());
         loop {
-            match self.dispatch(&backend, in_flight, &mut released).await {
+            match self.dispatch(&backend, in_flight).await {
                 Stop::EndOfStream => return Ok(false),
                 Stop::Backend(BackendEnd::Failed(error)) => return Err(error),
                 Stop::Disconnect => self.is_disconnecting = true,
@@ -134,18 +148,23 @@ impl<'a> Dispatcher<'a> {
             let is_link_outdated =
                 || matches!(&backend, Backend::Remote(link) if link.has_outdated_credential());
             let needs_heartbeats = self.is_disconnecting || is_link_outdated();
-            released.append(&mut tokio::select! {
-                biased;
-                result = in_flight.drain() => result?,
-                error = backend.wait_until_lost() => return Err(error),
-                never = release_queries(self.context, in_flight), if is_link => match never {},
-                never = send_heartbeats(&backend), if needs_heartbeats => match never {},
-            });
-            if self.is_disconnecting && released.is_empty() {
+            let drain = async {
+                tokio::select! {
+                    biased;
+                    result = in_flight.drain() => result,
+                    error = backend.wait_until_lost() => Err(error),
+                    never = release_queries(context, in_flight), if is_link => match never {},
+                    never = send_heartbeats(&backend), if needs_heartbeats => match never {},
+                }
+            };
+            let mut released = self.read_ahead_during(pin!(drain), ready(()), None).await??;
+            self.queue.append(&mut released);
+            if self.is_disconnecting && self.queue.is_empty() {
                 return Ok(true);
             }
+            self.publish_queued_resend_time();
             // Only a write has data yet, and the next backend may charge another budget.
-            released
+            self.queue
                 .values_mut()
                 .filter(|pending| pending.request.command != Command::Write)
                 .for_each(|pending| pending.slot.set_guard(()));
@@ -161,23 +180,17 @@ impl<'a> Dispatcher<'a> {
             backend = match self.role {
                 Role::VolumeClient { binding, .. } => {
                     self.context.runtime.mark_coverage("connection_followed_move");
-                    Box::pin(Backend::open_volume(self.context, binding, &self.origin, None))
-                        .await?
-                        .0
+                    let mut open = Box::pin(Backend::open_volume(context, binding, &origin, None));
+                    self.read_ahead_during(open.as_mut(), ready(()), None).await??.0
                 }
-                Role::Forwarder { volume } => return self.report_release(volume, released).await,
+                Role::Forwarder { volume } => return self.report_release(volume).await,
                 Role::SnapshotClient { .. } => unreachable!("a snapshot is never released"),
             };
         }
     }
 
-    /// Submits the `released` requests of the previous backend, and then new ones.
-    async fn dispatch(
-        &mut self,
-        backend: &Backend,
-        in_flight: &InFlight,
-        released: &mut BTreeMap<u64, PendingRequest>,
-    ) -> Stop {
+    /// Submits the queued requests, and then new ones.
+    async fn dispatch(&mut self, backend: &Backend, in_flight: &InFlight) -> Stop {
         let mut ended = pin!(async {
             tokio::select! {
                 biased;
@@ -190,19 +203,42 @@ impl<'a> Dispatcher<'a> {
             if let Some(end) = in_flight.take_end() {
                 return end.into();
             }
-            let admission = {
-                let admit = pin!(self.admit_next(backend, released));
+            self.publish_queued_resend_time();
+            let next = {
+                let peek = pin!(self.peek_next(backend));
                 tokio::select! {
                     biased;
-                    admission = batch_limiter.receive_message(admit) => admission,
+                    next = batch_limiter.receive_message(peek) => next,
                     end = &mut ended => Err(end.into()),
                 }
             };
-            let reservation = match admission {
-                Ok(reservation) => reservation,
+            let (request, resend_time) = match next {
+                Ok(next) => next,
                 Err(stop) => return stop,
             };
-            let pending = match released.pop_first() {
+            let admission = {
+                let admit = pin!(async {
+                    // The payload is in memory already, and waiting for the forwarding budget while
+                    // holding a share of it could deadlock.
+                    let has_payload = resend_time.is_some() && request.command == Command::Write;
+                    if has_payload && matches!(backend, Backend::Remote(_)) {
+                        return Ok(None);
+                    }
+                    let admit = pin!(backend.admit_request(&request, resend_time));
+                    tokio::select! {
+                        biased;
+                        admission = batch_limiter.receive_message(admit) => admission.map(Some),
+                        end = &mut ended => Err(end),
+                    }
+                });
+                self.read_ahead_during(admit, backend.wait_for_move(), resend_time).await
+            };
+            let reservation = match admission {
+                Ok(Ok(reservation)) => reservation,
+                Ok(Err(end)) => return end.into(),
+                Err(error) => return error.into(),
+            };
+            let pending = match self.queue.pop_first() {
                 Some((_, pending)) => pending,
                 None => match self.finish_incoming().await {
                     // No heartbeat is sent during a payload, so the owner may have released the
@@ -211,14 +247,22 @@ impl<'a> Dispatcher<'a> {
                         if !pending.payload.is_empty()
                             && matches!(backend, Backend::Remote(link) if link.is_link_closed()) =>
                     {
-                        released.insert(pending.number, pending);
+                        self.queue.insert(pending.number, pending);
                         return BackendEnd::Released.into();
                     }
                     Ok(pending) => pending,
                     Err(error) => return error.into(),
                 },
             };
-            if let Some(pending) = backend.submit_request(in_flight, pending, reservation).await {
+            let returned = {
+                let resend_time = Some(pending.resend_time);
+                let submit = pin!(backend.submit_request(in_flight, pending, reservation));
+                match self.read_ahead_during(submit, backend.wait_for_move(), resend_time).await {
+                    Ok(returned) => returned,
+                    Err(error) => return error.into(),
+                }
+            };
+            if let Some(pending) = returned {
                 if !self.find_disconnect().await {
                     self.context.runtime.mark_coverage(match backend {
                         Backend::Remote(_) => "abandoned_write_not_forwarded",
@@ -228,7 +272,7 @@ impl<'a> Dispatcher<'a> {
                 }
                 self.context.runtime.mark_coverage("disconnect_found_after_close");
                 self.origin.monitor.get_close_detector().record_pending_disconnect();
-                released.insert(pending.number, pending);
+                self.queue.insert(pending.number, pending);
             }
             batch_limiter.count_message().await;
         }
@@ -242,38 +286,41 @@ impl<'a> Dispatcher<'a> {
         ) || self.requests.find_disconnect().await
     }
 
-    /// Reserves the memory of the first released request, or else of the next valid one on the
+    /// Returns the first queued request with its resend time, or else the next valid one on the
     /// socket. Cancel-safe.
-    async fn admit_next(
-        &mut self,
-        backend: &Backend,
-        released: &BTreeMap<u64, PendingRequest>,
-    ) -> Result<Option<Reservation>, Stop> {
-        if let Some(PendingRequest { request, resend_time, .. }) = released.values().next() {
-            // The payload is in memory already, and waiting for the forwarding budget while
-            // holding a share of it could deadlock.
-            if request.command == Command::Write && matches!(backend, Backend::Remote(_)) {
-                return Ok(None);
-            }
-            return Ok(Some(backend.admit_request(request, Some(*resend_time)).await?));
+    async fn peek_next(&mut self, backend: &Backend) -> Result<(Request, Option<Instant>), Stop> {
+        if let Some(pending) = self.queue.values().next() {
+            return Ok((pending.request, Some(pending.resend_time)));
         }
+        let is_link = matches!(self.role, Role::Forwarder { .. });
         loop {
             let request = self.read_incoming().await?;
-            let reply = if let Role::Forwarder { .. } = self.role
-                && let Some(resend_time) = decode_control_request(&request)
-            {
+            if is_link && let Some(resend_time) = decode_control_request(&request) {
+                self.first_control_request_at.get_or_insert_with(|| self.context.runtime.now());
                 self.origin.monitor.set_forwarded_resend_time(resend_time);
                 backend.wait_for_lease().await?;
-                Ok(encode_control_response(self.context.runtime.now()))
-            } else if let Err(code) = request.validate(&self.get_export_limits(), self.features) {
-                self.requests.discard_payload().await?;
-                self.context.exports.metrics.error_count.inc();
-                Err(code)
+            } else if is_link && let Some(age) = decode_age_request(&request) {
+                let subtract_age = |time: Instant| Instant(time.0.saturating_sub(age));
+                self.forwarded_arrival = self.first_control_request_at.map(subtract_age);
+            } else if self.validate_incoming(&request).await? {
+                return Ok((request, None));
             } else {
-                return Ok(Some(backend.admit_request(&request, None).await?));
-            };
-            self.take_incoming().1.send(reply);
+                continue;
+            }
+            self.take_incoming().1.send(Ok(encode_control_response(self.context.runtime.now())));
         }
+    }
+
+    /// Returns whether the incoming `request` is valid, and otherwise answers it. Cancel-safe.
+    async fn validate_incoming(&mut self, request: &Request) -> Result<bool, Stop> {
+        let Err(code) = request.validate(&self.get_export_limits(), self.features) else {
+            return Ok(true);
+        };
+        self.requests.discard_payload().await?;
+        self.context.exports.metrics.error_count.inc();
+        self.forwarded_arrival = None;
+        self.take_incoming().1.send(Err(code));
+        Ok(false)
     }
 
     /// Returns the next request once it has a slot in the reply queue. Cancel-safe.
@@ -309,6 +356,8 @@ impl<'a> Dispatcher<'a> {
         let (mut request, slot) = self.take_incoming();
         // Before the payload, since its transfer counts toward the client's timeout.
         let resend_time = self.origin.monitor.get_resend_time();
+        let forwarded_arrival = self.forwarded_arrival.take();
+        let received_at = forwarded_arrival.unwrap_or_else(|| self.context.runtime.now());
         let mut payload = Bytes::new();
         if request.command == Command::Write {
             let read = self.requests.read_payload();
@@ -324,7 +373,15 @@ impl<'a> Dispatcher<'a> {
         self.request_count += 1;
         // A partition during the payload can have moved the bound back.
         let resend_time = resend_time.min(self.origin.monitor.get_resend_time());
-        Ok(PendingRequest { number: self.request_count, request, payload, resend_time, slot })
+        Ok(PendingRequest {
+            number: self.request_count,
+            request,
+            payload,
+            resend_time,
+            received_at,
+            is_delayed_by_move: forwarded_arrival.is_some(),
+            slot,
+        })
     }
 
     /// A volume can grow while it is connected, so its owner checks the range.
@@ -338,13 +395,9 @@ impl<'a> Dispatcher<'a> {
 
     /// Refuses all requests until the forwarder closes. The first refusal waits for the next owner,
     /// since the forwarder would otherwise acquire the volume itself.
-    async fn report_release(
-        mut self,
-        volume: VolumeId,
-        released: BTreeMap<u64, PendingRequest>,
-    ) -> Result<bool, ConnectionError> {
+    async fn report_release(mut self, volume: VolumeId) -> Result<bool, ConnectionError> {
         self.context.cluster.mover.wait_for_move(volume).await;
-        for pending in released.into_values() {
+        for pending in std::mem::take(&mut self.queue).into_values() {
             pending.slot.send(Err(ErrorCode::Shutdown));
         }
         loop {

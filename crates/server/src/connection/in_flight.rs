@@ -21,7 +21,18 @@ pub(super) struct PendingRequest {
     pub payload: Bytes,
     /// See [`super::socket_monitor::SocketMonitor`].
     pub resend_time: Instant,
+    /// The client sent the request before this time.
+    pub received_at: Instant,
+    /// It has waited for a pause or for the next owner, so `received_at` can be far in the past.
+    pub is_delayed_by_move: bool,
     pub slot: ReplySlot,
+}
+
+impl PendingRequest {
+    /// See [`snapdisk_write_order::WriteEvidence::sent_before`].
+    pub fn get_sent_before(&self) -> Option<Instant> {
+        self.is_delayed_by_move.then_some(self.received_at)
+    }
 }
 
 /// Why a backend executes no further request.
@@ -176,7 +187,10 @@ impl Completion {
         let should_wake = state.is_draining || outcome.is_err();
         match outcome {
             Ok(result) => pending.slot.send(result),
-            Err(BackendEnd::Released) => drop(state.released.insert(pending.number, pending)),
+            Err(BackendEnd::Released) => {
+                pending.is_delayed_by_move = true;
+                state.released.insert(pending.number, pending);
+            }
             Err(BackendEnd::Failed(error)) => drop(state.failure.get_or_insert(error)),
         }
         drop(state);

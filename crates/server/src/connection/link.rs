@@ -1,10 +1,12 @@
 //! The protocol between a forwarder and a volume's owner.
 //!
-//! A [`LinkRequest`] opens the link, which then carries NBD with two additions:
+//! A [`LinkRequest`] opens the link, which then carries NBD with three additions:
 //! - ESHUTDOWN means that the volume was released and the request can be resent to its next owner.
 //! - A control request sets the resend time of the requests that follow it, on the owner's clock,
 //!   so that a delay anywhere on the way ages them. Its reply has the owner's current time, and
 //!   proves that the owner holds its lease.
+//! - An age request states that a move has delayed the next request: the forwarder had received it at
+//!   least that long before it sent the link's first control request. A stop of its clock lowers the age.
 
 use std::time::Duration;
 
@@ -18,6 +20,8 @@ use snapdisk_runtime::Instant;
 
 /// Makes a READ a control request. No client can send it, because validation refuses the flag.
 const RESEND_TIME_FLAG: CommandFlags = CommandFlags::from_bits_retain(1 << 15);
+/// The same for an age request.
+const AGE_FLAG: CommandFlags = CommandFlags::from_bits_retain(1 << 14);
 const TIME_BYTES: u32 = 8;
 
 /// The identity that a connection presents to each owner of its volume.
@@ -68,6 +72,15 @@ pub(super) fn encode_control_request(resend_time: Instant) -> Request {
 pub(super) fn decode_control_request(request: &Request) -> Option<Instant> {
     let resend_time = Instant(Duration::from_nanos(request.offset));
     (*request == encode_control_request(resend_time)).then_some(resend_time)
+}
+
+pub(super) fn encode_age_request(age: Duration) -> Request {
+    Request::new(Command::Read, age.as_nanos() as u64, TIME_BYTES).with_flags(AGE_FLAG)
+}
+
+pub(super) fn decode_age_request(request: &Request) -> Option<Duration> {
+    let age = Duration::from_nanos(request.offset);
+    (*request == encode_age_request(age)).then_some(age)
 }
 
 pub(super) fn encode_control_response(owner_time: Instant) -> Response {

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use snapdisk_block::{Operation, Query, QueryKind};
 use snapdisk_blockmap::reader::SnapshotReader;
 use snapdisk_cluster::OwnerError;
-use snapdisk_format::WriteSequence;
 use snapdisk_format::manifest::{ClientConnection, Incarnation};
+use snapdisk_format::{Feature, WriteSequence};
 use snapdisk_nbd::Request;
 use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_volume::BufferPermit;
@@ -48,17 +48,20 @@ impl LocalBackend {
         forwarder: Option<Incarnation>,
     ) -> Result<(Self, VolumeView), OwnerError> {
         let engine = context.cluster.node.get_latest_engine();
+        // Only a write-through connection needs durable reads.
+        let is_write_back = !binding.needs_durable_reads;
+        let store = &context.cluster.node.store;
         let connection = ClientConnection {
             id: binding.connection.0,
             server: forwarder.as_ref().unwrap_or(engine.get_incarnation()).clone(),
+            is_write_through: !is_write_back
+                && store.is_feature_active(Feature::WriteThroughConnections),
             has_written: binding.has_written,
             is_sole_writer: binding.is_new,
             is_server_stopping: false,
             absent_milliseconds: 0,
         };
         let kind = SessionKind::Plain { token: binding.token };
-        // Only a write-through connection needs durable reads.
-        let is_write_back = !binding.needs_durable_reads;
         let session =
             match volume.open_connection_session(kind, Some(&connection), is_write_back).await {
                 Err(VolumeError::TokenMismatch) => {
@@ -78,7 +81,12 @@ impl LocalBackend {
             is_single_writer: manifest.settings.is_single_writer,
         };
         let (filter, monitor) = (&context.write_filter, origin.monitor.clone());
-        let order = filter.create_order_guard(volume, monitor.clone(), forwarder.is_some());
+        let order = filter.create_order_guard(
+            volume,
+            binding.connection,
+            monitor.clone(),
+            forwarder.is_some(),
+        );
         let mut guard =
             filter.create_write_guard(&manifest, binding.connection, monitor, forwarder);
         guard.skip_earlier_writes_if(|| binding.is_new || session.is_sole_writer());
@@ -145,16 +153,19 @@ impl LocalBackend {
             Operation::Write { .. } => {
                 let result = self.get_guard().apply_write(&executor.export, &pending, permit).await;
                 let Some(applied) = result.transpose() else { return Some(pending) };
-                let resend_time = pending.resend_time;
+                let PendingRequest { resend_time, is_delayed_by_move, .. } = pending;
                 let pending = match applied {
                     // The write buffer accounts for the payload only until it has been uploaded.
                     Ok(_) => PendingRequest { payload: Bytes::new(), ..pending },
                     Err(_) => pending,
                 };
                 in_flight.run_request(&self.runtime, pending, async move {
-                    let result =
-                        async { executor.finish_write(&request, resend_time, applied?).await }
-                            .await;
+                    let finish = async {
+                        executor
+                            .finish_write(&request, resend_time, is_delayed_by_move, applied?)
+                            .await
+                    };
+                    let result = finish.await;
                     executor.convert_result(&request, result)
                 });
             }
@@ -167,6 +178,14 @@ impl LocalBackend {
         self.executor.export.get_session().into_iter().for_each(Session::mark_as_established);
         self.order.iter().for_each(OrderGuard::record_control_request);
         Ok(self.executor.export.confirm_reply(Reply::Heartbeat, ()).await?)
+    }
+
+    /// See [`OrderGuard::wait_for_move`].
+    pub async fn wait_for_move(&self) {
+        match &self.order {
+            Some(order) => order.wait_for_move().await,
+            None => std::future::pending().await,
+        }
     }
 
     pub async fn wait_until_ended(&self) -> BackendEnd {
@@ -199,6 +218,7 @@ impl Executor {
         &self,
         request: &Request,
         resend_time: Instant,
+        is_delayed_by_move: bool,
         sequence: WriteSequence,
     ) -> Result<ConfirmedOutput, VolumeError> {
         let delay = self.export.meter_write(request.get_payload_length());
@@ -207,7 +227,7 @@ impl Executor {
         let output = futures::future::join(self.export.wait_for_delay(delay), commit).await.1?;
         let barrier = self.barrier.as_ref().expect("validation refuses writes to a snapshot");
         barrier.wait_until_acknowledgeable(&self.export).await?;
-        barrier.check_clock_stop(request, resend_time)?;
+        barrier.check_clock_stop(request, resend_time, is_delayed_by_move)?;
         Ok(output)
     }
 

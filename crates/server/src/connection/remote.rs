@@ -7,14 +7,14 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use snapdisk_clock::{ClockSample, OwnerClock};
 use snapdisk_cluster::OwnerError;
-use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::Incarnation;
+use snapdisk_format::{Feature, VolumeId};
 use snapdisk_nbd::{
     Client, ClientError, ClientTransmission, ErrorCode, ExportInfo, Features, PendingResponse,
     Request, Response,
 };
 use snapdisk_protocol::{Service, call_service, dial_member};
-use snapdisk_runtime::{FairPermit, Instant, TenantId};
+use snapdisk_runtime::{FairPermit, Instant, TenantId, get_max_clock_drift};
 
 use super::abandoned_writes::ForwardingGuard;
 use super::context::ConnectionContext;
@@ -22,7 +22,8 @@ use super::error::ConnectionError;
 use super::forwarded_read::ForwardedRead;
 use super::in_flight::{BackendEnd, InFlight, Outcome, PendingRequest};
 use super::link::{
-    Binding, LinkOpened, LinkRequest, VolumeView, decode_control_response, encode_control_request,
+    Binding, LinkOpened, LinkRequest, VolumeView, decode_control_response, encode_age_request,
+    encode_control_request,
 };
 use super::origin::Origin;
 use crate::export::Reservation;
@@ -45,6 +46,7 @@ struct LinkState {
     clock: OwnerClock,
     /// The resend time that the owner applies to the next request, on this server's clock.
     sent_resend_time: Option<Instant>,
+    first_control_request_at: Option<Instant>,
 }
 
 impl RemoteBackend {
@@ -137,7 +139,11 @@ impl RemoteBackend {
             client: Arc::new(Client::start(&context.runtime, transmission)),
             opened_at: latest.received_at,
             credential_name,
-            state: Mutex::new(LinkState { clock, sent_resend_time: None }),
+            state: Mutex::new(LinkState {
+                clock,
+                sent_resend_time: None,
+                first_control_request_at: None,
+            }),
         };
         // The check lasts as long as an outage of its shard, and the owner closes a link without heartbeats.
         tokio::select! {
@@ -149,7 +155,7 @@ impl RemoteBackend {
         }
         if !binding.is_new {
             // The owner orders the writes of other connections by it.
-            let resend_time = backend.correct_resend_time(origin.monitor.get_resend_time());
+            let resend_time = backend.correct_resend_time(origin.monitor.get_oldest_resend_time());
             drop(backend.send_control_request(&mut backend.state.lock(), resend_time));
         }
         Ok((backend, view))
@@ -176,6 +182,9 @@ impl RemoteBackend {
             let mut state = self.state.lock();
             if state.sent_resend_time != Some(resend_time) {
                 drop(self.send_control_request(&mut state, resend_time));
+            }
+            if let Some(received_at) = pending.get_sent_before() {
+                self.send_age_request(&state, received_at);
             }
         }
         self.context.exports.metrics.forwarded_count.inc();
@@ -212,7 +221,8 @@ impl RemoteBackend {
             if let Ok(error) = runtime.timeout(interval, self.client.wait_until_closed()).await {
                 return error.into();
             }
-            let resend_time = self.correct_resend_time(self.origin.monitor.get_resend_time());
+            let resend_time =
+                self.correct_resend_time(self.origin.monitor.get_oldest_resend_time());
             let requested_at = runtime.now();
             let heartbeat = self.send_control_request(&mut self.state.lock(), resend_time);
             let result = tokio::select! {
@@ -261,8 +271,19 @@ impl RemoteBackend {
 
     fn send_control_request(&self, state: &mut LinkState, resend_time: Instant) -> PendingResponse {
         state.sent_resend_time = Some(resend_time);
+        state.first_control_request_at.get_or_insert_with(|| self.context.runtime.now());
         let request = encode_control_request(state.clock.convert_time(resend_time));
         self.client.send(request, Bytes::new())
+    }
+
+    fn send_age_request(&self, state: &LinkState, received_at: Instant) {
+        if let Some(time) = state.first_control_request_at.filter(|&time| received_at <= time)
+            && self.context.cluster.node.store.is_feature_active(Feature::MovedWriteAges)
+        {
+            let age = time - received_at;
+            let request = encode_age_request(age - get_max_clock_drift(age));
+            drop(self.client.send(request, Bytes::new()));
+        }
     }
 }
 

@@ -220,6 +220,8 @@ struct MonitorState {
     bound: Mutex<SendTimeBound>,
     /// Replaces `bound` on a link, whose own socket says nothing about the client.
     forwarded_resend_time: Mutex<Option<Instant>>,
+    /// Of the oldest request that has been read, and waits for a move.
+    queued_resend_time: Mutex<Option<Instant>>,
     /// Of the first long pause in which an unapplied request can have waited.
     pause_end: Mutex<Option<Instant>>,
     close_detector: Arc<CloseDetector>,
@@ -252,6 +254,7 @@ impl SocketMonitor {
             shared: shared.clone(),
             bound: Mutex::new(bound),
             forwarded_resend_time: Mutex::default(),
+            queued_resend_time: Mutex::default(),
             pause_end: Mutex::default(),
             close_detector: close_detector.clone(),
             get_peer_idle_time: connection.get_peer_idle_time.clone(),
@@ -276,6 +279,17 @@ impl SocketMonitor {
         let candidates = [*pause_end, clock.pauses.find_last_pause_end(runtime.now())];
         *pause_end = candidates.into_iter().flatten().find(|&end| time < end + config.stall_limit);
         pause_end.map_or(time, |end| time.min(end))
+    }
+
+    /// Like [`Self::get_resend_time`], but also covers the requests that wait for a move.
+    pub(super) fn get_oldest_resend_time(&self) -> Instant {
+        // In this order, since a request is queued before the next one is read.
+        let time = self.get_resend_time();
+        self.0.queued_resend_time.lock().map_or(time, |queued_time| queued_time.min(time))
+    }
+
+    pub(super) fn set_queued_resend_time(&self, time: Option<Instant>) {
+        *self.0.queued_resend_time.lock() = time;
     }
 
     /// Returns the earliest time at which an unapplied request has waited for the stall limit.

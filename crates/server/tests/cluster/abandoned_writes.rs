@@ -4,6 +4,7 @@
 mod arrival_order;
 mod gateway_socket;
 mod overwrite_waits;
+mod slow_moves;
 
 use std::time::Duration;
 

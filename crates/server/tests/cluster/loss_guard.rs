@@ -5,7 +5,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use snapdisk_api::{CatalogError, RequestContext, RequestId};
+use snapdisk_api::{
+    CatalogError, CreateSnapshotRequest, ErrorCode, MAX_REQUEST_DELAY, RequestContext, RequestId,
+};
 use snapdisk_catalog::{CreationConfig, Creator, Precondition, UserEdit, WriteLossSource};
 use snapdisk_format::ExportToken;
 use snapdisk_format::envelope::Record;
@@ -13,6 +15,7 @@ use snapdisk_format::manifest::Manifest;
 use snapdisk_format::manifest::write_loss::{Committer, WriteLoss, WriteLossId};
 use snapdisk_records::{Versioned, read_manifest};
 use snapdisk_runtime::Instant;
+use snapdisk_server::Server;
 
 use crate::harness::*;
 
@@ -132,4 +135,27 @@ fn precondition_has_the_encoding_of_format_version_3() {
         assert_eq!(Message::<EncodedEdit>::decode("", &edit.encode("")).unwrap().0, encoded.0);
         assert_eq!(Message::<UserEdit>::decode("", &encoded.encode("")).unwrap().0, edit.0);
     }
+}
+
+#[test]
+fn snapshot_succeeds_after_a_failover_that_follows_the_move_of_a_bare_name() {
+    run_cluster(3, async |cluster| {
+        cluster.create_volume("v0").await;
+        cluster.move_volume("v0", 0, 0).await;
+        let client = cluster.connect(2, "v0").await;
+        client.write(0, create_block(1)).await.unwrap();
+        cluster.move_volume("v0", 0, 1).await;
+        assert_eq!(client.read(0, BLOCK_BYTES).await.unwrap(), create_block(1));
+        cluster.sleep(5.0).await;
+        cluster.kill_node(1);
+        cluster.sleep(5.0).await;
+        let context = RequestContext { age: MAX_REQUEST_DELAY, ..RequestId(1).into() };
+        let request = CreateSnapshotRequest { name: "saved".into() };
+        let call =
+            async |server: Server| server.volumes.create_snapshot(context, "v0", request).await;
+        let result = cluster.nodes[0].call(call).await.map(drop).map_err(|error| error.code);
+        let is_refused = result == Err(ErrorCode::FailedPrecondition);
+        assert!(!is_refused, "the snapshot was refused without a write-back connection");
+        result.unwrap();
+    });
 }

@@ -164,10 +164,9 @@ fn new_volumes_are_spread_evenly_if_the_name_groups_are_not() {
     );
 }
 
-/// A known issue: the release confirms a waiting reply only once the owner has detected the outage. The
-/// connection of that reply follows the volume seconds after the others, and its next write has that age.
+/// The release confirms a waiting reply only once the owner has detected the outage. The connection of
+/// that reply follows the volume seconds after the others, and its next write must not have that age.
 #[test]
-#[should_panic(expected = "a move at the start of the outage closed a connection")]
 fn connections_survive_a_move_at_the_start_of_an_outage() {
     // The time of the detection depends on the phase of the lease renewals.
     for (phase_seconds, write_delay_seconds) in [(0.0, 2.4), (0.17, 2.4), (0.33, 2.4), (0.0, 1.8)] {

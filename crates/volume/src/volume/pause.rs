@@ -24,6 +24,11 @@ const MAX_PREPARATORY_CHECKPOINTS: usize = 2;
 const INITIAL_PAUSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Volume {
+    /// Returns once requests have to wait for the end of a pause.
+    pub async fn wait_until_paused(&self) {
+        self.0.state.read_when(|state| state.check_serving().is_none().then_some(())).await;
+    }
+
     /// Writes the manifest if a pause would delay more sessions than `own_session_count`, which are those
     /// of the caller. Returns whether it did. In an outage, the caller then waits while the volume serves.
     pub(super) async fn probe_manifest(

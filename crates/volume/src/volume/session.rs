@@ -175,6 +175,11 @@ impl Volume {
         self.0.state.read(State::is_handover_possible)
     }
 
+    /// Returns the connections that have a session, or have yet to follow the volume.
+    pub fn list_connections(&self) -> Vec<ClientConnection> {
+        self.0.state.read(|state| state.connections.list_connections())
+    }
+
     /// Returns the connections that were open at the last release, and have yet to follow the volume.
     pub fn list_absent_connections(&self) -> Vec<ClientConnection> {
         self.0.state.read(|state| state.connections.list_absent_connections())

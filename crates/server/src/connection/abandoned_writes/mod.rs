@@ -13,6 +13,9 @@
 //!
 //! Before its resend time, a write that waits in a server keeps its position by [`arrival_order`].
 //!
+//! A move delays the writes of all connections. One that its server had received before another's resend
+//! time is no replacement of that other write, however late it is applied.
+//!
 //! [`AbandonedWriteFilter`] is the entry point. It gives each connection a [`WriteGuard`] on the
 //! volume's owner, and a [`ForwardingGuard`] on a forwarder.
 

@@ -1,11 +1,13 @@
 //! The resend times of all plain connections of a volume.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdisk_runtime::Instant;
+use snapdisk_write_order::ConnectionId;
 
 use crate::connection::socket_monitor::SocketMonitor;
 
@@ -28,9 +30,19 @@ impl ConnectionState {
     fn get_resend_time(&self) -> Instant {
         match *self.resend_time.lock() {
             ResendTime::Fixed(time) => time,
-            ResendTime::Monitored => self.monitor.get_resend_time(),
+            ResendTime::Monitored => self.monitor.get_oldest_resend_time(),
         }
     }
+}
+
+/// The period after a move in which the connections submit the requests that it has delayed.
+#[derive(Default)]
+pub(super) struct CatchUp {
+    pub end_time: Instant,
+    /// The writers whose resend times this owner does not know yet.
+    pub absent_writers: BTreeSet<ConnectionId>,
+    /// The estimate for each of those.
+    pub absent_resend_time: Instant,
 }
 
 /// The plain connections of one epoch of a volume. Any of them can hold an unread write.
@@ -39,11 +51,32 @@ pub(super) struct OpenConnections {
     pub states: Vec<Arc<ConnectionState>>,
     /// The last search found no resend time in this range.
     pub vacant_range: Range<Instant>,
+    /// `None` until the epoch's first connection opens.
+    pub catch_up: Option<CatchUp>,
 }
 
 impl OpenConnections {
     pub fn is_shared(&self) -> bool {
         self.states.len() > 1
+    }
+
+    pub fn is_catching_up(&self, now: Instant) -> bool {
+        self.catch_up.as_ref().is_some_and(|catch_up| now < catch_up.end_time)
+    }
+
+    pub fn mark_as_present(&mut self, id: ConnectionId) {
+        if let Some(catch_up) = &mut self.catch_up {
+            catch_up.absent_writers.remove(&id);
+        }
+    }
+
+    /// Reports whether a connection other than `own`, open or absent, has a resend time before `time`.
+    pub fn has_resend_time_before(&self, time: Instant, own: &Arc<ConnectionState>) -> bool {
+        let is_absent_writer_older =
+            |it: &CatchUp| !it.absent_writers.is_empty() && it.absent_resend_time < time;
+        let mut others = self.states.iter().filter(|state| !Arc::ptr_eq(state, own));
+        self.catch_up.as_ref().is_some_and(is_absent_writer_older)
+            || others.any(|state| state.get_resend_time() < time)
     }
 
     /// A negative result is reused for [`POLL_INTERVAL`], so that most writes search nothing.

@@ -101,7 +101,7 @@ impl WaitState {
     ) -> bool {
         let elapsed = (now - std::mem::replace(&mut self.checked_at, now)).min(poll_interval);
         if now >= self.backlog_free_until && self.writers.len() > 1 {
-            let resend_times = self.writers.values().map(|writer| writer.monitor.get_resend_time());
+            let resend_times = self.writers.values().map(|it| it.monitor.get_oldest_resend_time());
             // A pause of this process moves the resend times back.
             self.backlog_free_until = resend_times.fold(now + poll_interval, Instant::min);
             if now >= self.backlog_free_until {

@@ -35,6 +35,9 @@ const PROXY_CLOSE_DELAY: Duration = Duration::from_millis(25);
 /// After this many attempts with outdated evidence, a write makes other writes to its range wait.
 const MAX_UNHELD_ATTEMPT_COUNT: u32 = 8;
 
+/// As the `opened_at` of a correction, this makes each relevant clock stop move the resend time back.
+const AFTER_ALL_STOPS: Instant = Instant(Duration::MAX);
+
 /// Creates the guards of one server's connections.
 pub(in crate::connection) struct AbandonedWriteFilter {
     runtime: Runtime,
@@ -103,12 +106,14 @@ impl AbandonedWriteFilter {
     pub fn create_order_guard(
         &self,
         volume: &Volume,
+        connection: ConnectionId,
         monitor: SocketMonitor,
         is_link: bool,
     ) -> OrderGuard {
         let manifest = volume.get_manifest();
         let order = self.histories.get_order(manifest.id, manifest.epoch);
-        OrderGuard::new(self.runtime.clone(), &self.config, volume.clone(), order, monitor, is_link)
+        let (runtime, volume) = (self.runtime.clone(), volume.clone());
+        OrderGuard::new(runtime, &self.config, volume, order, connection, monitor, is_link)
     }
 
     /// For a connection that this server forwards to the volume's owner.
@@ -133,6 +138,11 @@ impl AbandonedWriteFilter {
         self.clock_monitor.correct_resend_time(resend_time, handshake_at, opened_at, stall_limit)
     }
 
+    /// Reports whether a request with `resend_time` can have waited during a stop of this server's clock.
+    fn has_clock_stopped(&self, monitor: &SocketMonitor, resend_time: Instant) -> bool {
+        self.correct_resend_time(monitor, AFTER_ALL_STOPS, resend_time) < resend_time
+    }
+
     pub fn get_forwarded_clients(&self) -> ForwardedClients {
         self.forwarded_clients.clone()
     }
@@ -154,8 +164,11 @@ impl AcknowledgementBarrier {
         &self,
         request: &Request,
         resend_time: Instant,
+        is_delayed_by_move: bool,
     ) -> Result<(), VolumeError> {
-        let time = self.filter.correct_resend_time(&self.monitor, self.opened_at, resend_time);
+        // The age of such a write can include a stop that has followed the opening of its link.
+        let opened_at = if is_delayed_by_move { AFTER_ALL_STOPS } else { self.opened_at };
+        let time = self.filter.correct_resend_time(&self.monitor, opened_at, resend_time);
         if time >= resend_time {
             return Ok(());
         }
@@ -226,6 +239,12 @@ impl WriteGuard {
 
     fn has_conflict(&self, history: &WriteHistory, range: &Range<u64>, since: Instant) -> bool {
         history.has_conflict(self.connection, range, since.max(self.start_time))
+    }
+
+    /// Ignores clock stops, so only a positive result is final.
+    fn has_replacement(&self, range: &Range<u64>, resend_time: Instant) -> bool {
+        let (history, since) = (self.order.history.lock(), resend_time.max(self.start_time));
+        history.has_conflict_sent_after(self.connection, range, since, Some(resend_time))
     }
 
     fn correct_resend_time(&self, resend_time: Instant) -> Instant {
@@ -402,7 +421,7 @@ impl WriteGuard {
                     Ok(confirmed_until) => return Some(confirmed_until),
                     Err(history_end) => history_end,
                 };
-                if self.has_conflict(&order.history.lock(), &range, pending.resend_time)
+                if self.has_replacement(&range, pending.resend_time)
                     || self.monitor.get_close_detector().probe_close(runtime.now())
                 {
                     return None;
@@ -480,7 +499,11 @@ impl WriteGuard {
         let (now, range) = (self.filter.runtime.now(), get_range(&pending.request));
         // In this order, so that the correction includes the stops before `checked_at`.
         let checked_at = self.get_clock_check_time(pending.resend_time);
-        let resend_time = self.correct_resend_time(pending.resend_time);
+        let has_clock_stopped = self.filter.has_clock_stopped(&self.monitor, pending.resend_time);
+        let resend_time = match has_clock_stopped {
+            true => self.correct_resend_time(pending.resend_time),
+            false => pending.resend_time,
+        };
         let detector = self.monitor.get_close_detector();
         let history = self.order.history.lock();
         let end_time = history.get_end_time();
@@ -505,6 +528,8 @@ impl WriteGuard {
             range,
             received_at: now,
             resend_at: skip_earlier_writes(resend_time),
+            sent_before: pending.get_sent_before(),
+            resend_time: (!has_clock_stopped).then_some(resend_time),
             status,
             open_at: skip_earlier_writes(open_at),
             confirmed_at: confirmed_until.map(skip_earlier_writes),

@@ -43,9 +43,7 @@ fn create_jitter(jitter_ms: u64) -> FaultConfig {
     FaultConfig { jitter: Duration::from_millis(jitter_ms), ..FaultConfig::with_latency(LATENCY) }
 }
 
-/// A known issue: only the last assertion fails. See `journal/slow-servers.md`.
 #[test]
-#[should_panic(expected = "p99 rose from")]
 fn volumes_leave_a_slow_shard_and_its_servers_return_on_others() {
     run_seed(1, 8, 4, configure_large_fleet, async |cluster| {
         let (load, start) = start_load(cluster, 10, 130).await;
@@ -224,5 +222,25 @@ fn move_that_waits_for_its_shard_delays_no_later_batch() {
         });
         cluster.sleep(22.0).await;
         assert!(cluster.nodes[1].get_volume_count() >= 17, "{:?}", list_volume_counts(cluster));
+    });
+}
+
+/// The rule for slow servers needs several seconds of samples, since a single pause must move nothing.
+#[test]
+#[should_panic(expected = "commits stayed slow for over 3 s after the server became slow")]
+fn volumes_leave_a_suddenly_slow_server_within_3_seconds() {
+    run_seed(1, 4, 0, configure_large_fleet, async |cluster| {
+        let (load, start) = start_load(cluster, 10, 20).await;
+        let (node, stop_duration) = (&cluster.nodes[0], Duration::from_millis(100));
+        node.faults.set_config(create_jitter(300));
+        stall_node(cluster, node, stop_duration, || stop_duration, 20).await;
+        assert_eq!(node.get_volume_count(), 0);
+        let timeline = load.finish(cluster).await;
+        assert!(compute_p99_ms(&timeline, start + 15..start + 20) < 100.0);
+        let p99_ms = compute_p99_ms(&timeline, start + 4..start + 10);
+        assert!(
+            p99_ms < 300.0,
+            "commits stayed slow for over 3 s after the server became slow: {p99_ms} ms"
+        );
     });
 }

@@ -94,12 +94,12 @@ impl Signals {
             }
         };
         let has_ended = new.is_ended && !old.is_ended;
-        let is_unblocked = (old.is_paused && !new.is_paused)
+        let has_access_changed = old.is_paused != new.is_paused
             || (old.is_replay_pending && !new.is_replay_pending)
             || (old.is_write_stalled && !new.is_write_stalled)
             || new.gateway_size_bytes != old.gateway_size_bytes;
         let has_new_manifest = new.manifest_version != old.manifest_version;
-        wake_if(&self.access, has_ended || is_unblocked || has_new_manifest);
+        wake_if(&self.access, has_ended || has_access_changed || has_new_manifest);
         wake_if(&self.durability, has_ended || new.durable_sequence != old.durable_sequence);
         wake_if(&self.unflushed_write, new.has_unflushed_writes && !old.has_unflushed_writes);
         wake_if(
@@ -166,8 +166,8 @@ impl StateCell {
         }
     }
 
-    /// Calls `query` until it returns a value: now, after each new manifest, and at the end of a
-    /// pause, a pending replay, a write stall or the epoch. It must wait for nothing else.
+    /// Calls `query` until it returns a value: now, after each new manifest, at the start of a pause, and at
+    /// the end of a pause, a pending replay, a write stall or the epoch. It must wait for nothing else.
     pub async fn read_when<R>(&self, mut query: impl FnMut(&State) -> Option<R>) -> R {
         poll_on_signal(&self.signals.access, || self.read(&mut query)).await
     }

@@ -46,8 +46,8 @@ impl State {
         let is_empty =
             cache.last_cached_sequence <= self.durable.sequence.max(next.covered_sequence);
         // A connection that has yet to follow the volume must not need another manifest update.
-        let is_expected =
-            !cache.may_be_disabled && !self.connections.list_absent_connections().is_empty();
+        let is_expected = !cache.may_be_disabled
+            && self.connections.list_absent_connections().iter().any(|it| !it.is_write_through);
         next.set_write_cache_enabled(cache.session_count > 0 || !is_empty || is_expected);
         cache.may_be_disabled |= next.is_write_cache_disabled;
     }
