@@ -83,12 +83,4 @@ They ran on only five seeds, which detect three of them.
 | The same | The loss of both secondary objects refused every idle volume of the server. | Only stored entries had summaries. | `acknowledged_end` comes with its entries' summaries. `loss_of_both_secondary_objects_is_reported_*` |
 | The tests of placement | Volumes stayed on a slow shard, at twice the PUTs. | Their commits were fast. | A `store` batch's measured wait ends when it is stored. `volumes_leave_a_slow_shard_and_its_servers_return_on_others` |
 
-## An older gap in the seal: open
-
-Both models of the seal let a PUT succeed only on an absent key. But the writer also counts status 412 as a success if it then reads its own bytes. With that step, `entry-copies.pml` has an error, without any secondary shard:
-
-1. Only the copy of an entry has arrived. Taker B seals the entry's key, and reads the copy.
-2. The store loses the copy. Taker A seals its key, and closes the log there.
-3. B replaces the entry's seal with the copy. The writer repeats its PUT, reads its own bytes, and acknowledges the entry.
-
-It needs the loss of an object between two concurrent takeovers, and a replaced writer that still has its lease. It was not reproduced on real processes. A restored object that differs from the writer's bytes would close it.
+Its models also revealed [an older gap in the seal](restored-entry-at-the-seal.md).

@@ -2,8 +2,8 @@
  *
  * The entry has two objects on each shard, and is acknowledged once either pair is confirmed. The writer has no
  * lease, and deletes the secondary pair once the primary one is confirmed. Each request is one step, and any process
- * may stall for any time. `entry-copies.pml` covers the order of entries, and `secondary-use.pml` when a taker uses
- * the secondary shard.
+ * may stall for any time. A PUT also succeeds if its key has the same bytes, as after a restore. `entry-copies.pml`
+ * covers the order of entries, and `secondary-use.pml` when a taker uses the secondary shard.
  *
  * The store loses one object at any time, or else both secondary objects before the takeover, once a later entry
  * or the log state proves the acknowledgement.
@@ -14,7 +14,8 @@
  * Variant SECONDARY_ONLY_READ: a taker reads the secondary keys instead of sealing them
  * Variant COPY_NOT_RESTORED:   a taker restores only the first primary object
  * Variant PROOF_IGNORED:       a taker ignores `acknowledged_end`
- * Variant EARLY_DELETION:      the writer deletes the secondary pair once the entry is acknowledged */
+ * Variant EARLY_DELETION:      the writer deletes the secondary pair once the entry is acknowledged
+ * Variant END_NOT_RECORDED:    a taker replaces a seal before the log state includes the entry */
 #define PRIMARY 0
 #define SECONDARY 2
 #define KEY_COUNT 4
@@ -24,7 +25,7 @@ mtype = { ABSENT, DATA, SEAL };
 
 mtype objects[KEY_COUNT] = ABSENT;
 bit is_confirmed[KEY_COUNT];
-bit is_acknowledged, is_proven, has_taker, is_closed, is_in_log;
+bit is_acknowledged, is_proven, is_recorded, has_taker, is_closed, is_in_log;
 byte loss_count;
 
 /* The replay reads only the primary shard, and reports an entry of the log that it does not find. */
@@ -36,7 +37,7 @@ inline check_closed_log() {
 /* The create-only PUT of one object. */
 active [KEY_COUNT] proctype upload_object() {
 end:
-  atomic { objects[_pid] == ABSENT -> objects[_pid] = DATA; is_confirmed[_pid] = 1 }
+  atomic { objects[_pid] != SEAL -> objects[_pid] = DATA; is_confirmed[_pid] = 1 }
 }
 
 active proctype write_log() {
@@ -88,12 +89,20 @@ active [2] proctype close_log() {
   :: create_seal(3)
   :: sent == 15 -> break
   od;
+  atomic {
+    if
+    :: found && (found & 3) != 3 && !END_NOT_RECORDED ->
+      is_recorded = is_recorded || !is_closed;
+      found = (is_closed && !is_in_log -> 0 : found)
+    :: else
+    fi
+  }
   if
   :: restore_object(0); restore_object(1)
   :: restore_object(1); restore_object(0)
   fi;
   atomic {
-    is_in_log = (is_closed -> is_in_log : found || is_proven && !PROOF_IGNORED);
+    is_in_log = (is_closed -> is_in_log : found || is_recorded || is_proven && !PROOF_IGNORED);
     is_closed = 1;
     check_closed_log()
   }

@@ -58,6 +58,8 @@ pub enum Feature {
     FlushReports,
     /// [`crate::log::LogState::uses_secondary_shard`].
     SecondaryShard,
+    /// A takeover raises [`crate::log::LogState::acknowledged_end`] before it replaces a seal.
+    RecordedRestores,
 }
 
 /// A request needs a [`Feature`] whose format version the cluster has not activated.
@@ -108,7 +110,7 @@ impl Feature {
             Self::AttachedForks => 4,
             Self::Tenants => 4,
             Self::LabeledUpdates => 5,
-            Self::SecondaryShard => 5,
+            Self::SecondaryShard | Self::RecordedRestores => 5,
             Self::Handover => 4,
             Self::GatewayIdleTime | Self::ContentSalt | Self::FlushReports => 5,
             Self::EarlierHandovers | Self::ReversibleExpiry => 5,

@@ -55,6 +55,7 @@ pub struct LogState {
     #[serde(rename = "committed_count")]
     pub stored_end: EntryNumber,
     /// The entries from `stored_end` to this one are acknowledged, but may be only on the secondary shard.
+    /// A takeover raises it past each entry that it restores, which the server could then acknowledge.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub acknowledged_end: Option<EntryNumber>,
     /// The server may acknowledge an entry that only the secondary shard has, so a takeover seals that

@@ -16,6 +16,7 @@ use snapdisk_runtime::{Instant, Runtime, add_max_clock_drift};
 use snapdisk_store::Store;
 
 use crate::entry_copy::try_seal_entry;
+use crate::recorded_end::{RecordedEnd, is_valid_end};
 use crate::recovery::{list_entries, read_entry_metadata, restore_damaged_entries};
 use crate::secondary::objects::SecondaryObjects;
 use crate::secondary::sealing::{is_secondary_required, read_secondary_use, seal_both_shards};
@@ -84,8 +85,13 @@ impl SealingAttempt {
     ) -> Result<Versioned<LogState>, ObjectError> {
         let Self { log, mut state, mut entry_sizes, .. } = self;
         while state.phase == LogPhase::Sealing {
-            let end = seal_log(runtime, store, log, &state, entry_sizes.take()).await?;
-            state = swap_phase(runtime, store, log, &state, LogPhase::Closed { end }).await?;
+            let recorded_end = RecordedEnd::new(runtime, store, log, &state);
+            let end =
+                seal_log(runtime, store, log, &state, entry_sizes.take(), &recorded_end).await?;
+            state = recorded_end.into_state();
+            while state.phase == LogPhase::Sealing && is_valid_end(&state, end) {
+                state = swap_phase(runtime, store, log, &state, LogPhase::Closed { end }).await?;
+            }
         }
         Ok(state)
     }
@@ -147,13 +153,15 @@ pub async fn close_own_log(
     close_log(runtime, store, log, state, runtime.now()).await.map(drop)
 }
 
-/// Returns the number of the lowest seal, creating one at the first missing entry if need be.
+/// Returns the number of the lowest seal that is a valid end of `state`, creating one at the first missing
+/// entry if need be.
 async fn seal_log(
     runtime: &Runtime,
     store: &Store,
     log: LogId,
     state: &LogState,
     entry_sizes: Option<BTreeMap<EntryNumber, u64>>,
+    recorded_end: &RecordedEnd<'_>,
 ) -> Result<EntryNumber, ObjectError> {
     let entry_sizes = match entry_sizes {
         _ if state.is_rebuilt => {
@@ -189,7 +197,9 @@ async fn seal_log(
     }
     let seal_primary = async {
         let mut end = end;
-        while !try_seal_entry(runtime, store, log, end).await? {
+        while !try_seal_entry(runtime, store, log, end, recorded_end).await?
+            || !is_valid_end(state, end)
+        {
             runtime.mark_coverage("log_entry_preceded_seal");
             end = end.add_entries(1);
         }
@@ -206,7 +216,7 @@ async fn seal_log(
             return Ok(end);
         }
     }
-    Box::pin(seal_both_shards(runtime, &secondary, state, &entry_sizes, end)).await
+    Box::pin(seal_both_shards(runtime, &secondary, state, &entry_sizes, end, recorded_end)).await
 }
 
 /// Returns the `stored_end` that replaces that of a lost state. A gap below it may be the result of trimming,

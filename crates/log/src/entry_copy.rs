@@ -13,6 +13,7 @@ use snapdisk_runtime::Runtime;
 use snapdisk_store::{Object, PutOutcome, Store};
 
 use crate::lease::Fenced;
+use crate::recorded_end::RecordedEnd;
 use crate::retried_writes::retry_write;
 
 /// Returns the keys of entry `number` and of its copy.
@@ -69,12 +70,13 @@ pub(crate) async fn create_seal(
 }
 
 /// Tries to end the log at `number`. Returns `false` if that entry exists, which may be because
-/// this call has restored it.
+/// this call has restored it. Also returns `true` if `recorded_end` ends the attempt.
 pub(crate) async fn try_seal_entry(
     runtime: &Runtime,
     store: &Store,
     log: LogId,
     number: EntryNumber,
+    recorded_end: &RecordedEnd<'_>,
 ) -> Result<bool, ObjectError> {
     let [key, copy_key] = get_primary_keys(log, number);
     let validate = |bytes: &[u8]| verify_entry(log, number, bytes).map(drop);
@@ -90,6 +92,10 @@ pub(crate) async fn try_seal_entry(
         if !is_replaced {
             return Ok(false);
         }
+        let end = number.add_entries(1);
+        if is_seal(&entry.bytes) && !recorded_end.try_include_entry(number, end).await? {
+            return Ok(true);
+        }
         runtime.mark_coverage("log_entry_restored_at_seal");
         let outcome = store.compare_and_swap(&key, Some(&entry.etag), copy.bytes).await?;
         if matches!(outcome, PutOutcome::Applied(_)) {
@@ -98,13 +104,46 @@ pub(crate) async fn try_seal_entry(
     }
 }
 
-/// Replaces the damaged entry `number` of a closed log. Returns `None` if it has no intact copy,
-/// and fails if the damage of its copy is unproven, so that no recovery discards it.
+/// Replaces the damaged entry `number`, which precedes the end of a closed log. Returns `None` if it
+/// has no intact copy.
 pub(crate) async fn restore_entry(
     store: &Store,
     log: LogId,
     number: EntryNumber,
 ) -> Result<Option<EntryMetadata>, ObjectError> {
+    let Some((metadata, bytes)) = read_copy(store, log, number).await? else { return Ok(None) };
+    store.create_immutable(&keys::get_log_entry_key(log, number), bytes).await?;
+    Ok(Some(metadata))
+}
+
+/// Like [`restore_entry`] for any entry. It keeps a seal, at which another takeover may close the log.
+pub(crate) async fn restore_unsealed_entry(
+    store: &Store,
+    log: LogId,
+    number: EntryNumber,
+) -> Result<(), ObjectError> {
+    let Some((_, bytes)) = read_copy(store, log, number).await? else { return Ok(()) };
+    let (key, mut etag) = (keys::get_log_entry_key(log, number), None);
+    let validate = |stored: &[u8]| verify_seal(&key, stored);
+    loop {
+        match store.compare_and_swap_validated(&key, etag.as_ref(), bytes.clone(), validate).await?
+        {
+            PutOutcome::Superseded(Some(object)) if validate(&object.bytes).is_ok() => {
+                return Ok(());
+            }
+            PutOutcome::Superseded(object) => etag = object.map(|object| object.etag),
+            PutOutcome::Applied(_) => return Ok(()),
+        }
+    }
+}
+
+/// Returns the intact copy of a damaged entry. Fails if the damage of that copy is unproven, so that no
+/// recovery discards it.
+async fn read_copy(
+    store: &Store,
+    log: LogId,
+    number: EntryNumber,
+) -> Result<Option<(EntryMetadata, Bytes)>, ObjectError> {
     let [key, copy_key] = get_primary_keys(log, number);
     let decode = |bytes: &[u8]| match is_seal(bytes) {
         true => Ok(None),
@@ -119,8 +158,7 @@ pub(crate) async fn restore_entry(
         _ => return Ok(None),
     };
     tracing::warn!(key, "replacing a corrupt or missing log entry with its copy");
-    store.create_immutable(&key, copy.object.bytes).await?;
-    Ok(Some(metadata))
+    Ok(Some((metadata, copy.object.bytes)))
 }
 
 /// Returns `false` if the key of entry `number` is missing, or provably has other bytes than its seal.

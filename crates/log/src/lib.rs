@@ -18,6 +18,7 @@ pub mod rebuild;
 mod recent_entries;
 mod reclamation;
 mod record_collector;
+mod recorded_end;
 pub mod recovery;
 mod renewal;
 mod repetition;

@@ -19,7 +19,7 @@ use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_store::{CompleteListing, ListedObject, Store};
 use tokio::sync::Semaphore;
 
-use crate::entry_copy::{has_seal, restore_entry};
+use crate::entry_copy::{has_seal, restore_entry, restore_unsealed_entry};
 use crate::record_collector::{RecordCollector, RecordSelection, VolumeRecords};
 use crate::state::{create_rebuilt_state_error, read_log_state};
 
@@ -298,7 +298,7 @@ pub(crate) async fn restore_damaged_entries(store: &Store, log: LogId) -> Result
             None => copy_size != SEAL_LENGTH,
         };
         if is_damaged {
-            restore_entry(store, log, number).await?;
+            restore_unsealed_entry(store, log, number).await?;
         }
         Ok(())
     };

@@ -1,6 +1,5 @@
 //! Closing a replicated log, after the log of its incarnation.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::{TryFutureExt, future};
@@ -13,6 +12,7 @@ use snapdisk_store::Store;
 
 use super::tail::{CloseError, ReplicaSealer, create_tail_marker, has_tail_marker, recover_tail};
 use super::{SealingAttempt, close_log, freeze_and_list, seal_log};
+use crate::recorded_end::{RecordedEnd, is_valid_end};
 use crate::state::{read_log_state, read_set_record, swap_state};
 
 /// The server that has revoked a log gets one to three times this long to close it, before another
@@ -45,16 +45,27 @@ pub async fn close_replicated_log(
         SealingAttempt { state, is_applied: is_revoker, entry_sizes, .. } =
             freeze_and_list(runtime, store, log, &state, next).await?;
     }
-    if let Some(replication) = state.replication.clone().filter(|_| !state.is_closed()) {
+    if let Some(mut replication) = state.replication.clone().filter(|_| !state.is_closed()) {
         let close = async {
             if !is_revoker && replication.awaited_servers.is_empty() {
                 let percentage = 100 + (runtime.random_u64() % 200) as u32;
                 runtime.sleep(COMPETITION_DELAY * percentage / 100).await;
             }
-            let result =
-                seal_revoked_log(runtime, store, sealer, log, &state, &replication, entry_sizes)
-                    .await;
-            record_result(runtime, store, log, state, result).await
+            loop {
+                let recorded_end = RecordedEnd::new(runtime, store, log, &state);
+                let seal_entries =
+                    seal_log(runtime, store, log, &state, entry_sizes.take(), &recorded_end);
+                let seal_set =
+                    seal_replicas(runtime, store, sealer, log, &replication, state.is_rebuilt);
+                let result = future::try_join(seal_entries.err_into(), seal_set).await;
+                state =
+                    record_result(runtime, store, log, recorded_end.into_state(), result).await?;
+                match state.replication.clone().filter(|_| state.phase == LogPhase::Revoked) {
+                    // Another server has restored an entry at or after this one's seal.
+                    Some(current) => replication = current,
+                    None => return Ok::<_, CloseError>(state),
+                }
+            }
         };
         state = tokio::select! {
             biased;
@@ -112,26 +123,19 @@ pub async fn declare_server_lost(
     Ok(state.replication.is_some_and(|replication| replication.lost_servers.contains(&name)))
 }
 
-/// Stops both kinds of commit. Returns the end of the entries, and a tail if the log has a set.
-async fn seal_revoked_log(
+/// Stops the commits through the replicas. Returns a tail if the log has a set.
+async fn seal_replicas(
     runtime: &Runtime,
     store: &Store,
     sealer: &impl ReplicaSealer,
     log: LogId,
-    state: &LogState,
     replication: &Replication,
-    entry_sizes: Option<BTreeMap<EntryNumber, u64>>,
-) -> Result<(EntryNumber, Option<Tail>), CloseError> {
-    let seal_entries = seal_log(runtime, store, log, state, entry_sizes);
-    let seal_replicas = async {
-        match replication.set.members.is_empty() {
-            true => Ok(None),
-            false => recover_tail(runtime, store, sealer, log, replication, state.is_rebuilt)
-                .await
-                .map(Some),
-        }
-    };
-    future::try_join(seal_entries.err_into(), seal_replicas).await
+    is_rebuilt: bool,
+) -> Result<Option<Tail>, CloseError> {
+    match replication.set.members.is_empty() {
+        true => Ok(None),
+        false => recover_tail(runtime, store, sealer, log, replication, is_rebuilt).await.map(Some),
+    }
 }
 
 /// Closes the log, or records the servers that it waits for.
@@ -165,7 +169,8 @@ async fn record_result(
     }
 }
 
-/// Applies the idempotent `update`, unless the log is no longer `Revoked`. Returns the stored state.
+/// Applies the idempotent `update`, unless the log is no longer `Revoked`, or would be closed at an
+/// invalid end. Returns the stored state.
 async fn update_revoked_state(
     runtime: &Runtime,
     store: &Store,
@@ -178,7 +183,9 @@ async fn update_revoked_state(
         if let (LogPhase::Revoked, Some(replication)) = (next.phase, &mut next.replication) {
             update(&mut next.phase, replication);
         }
-        if next == state.value {
+        let is_end_obsolete =
+            matches!(next.phase, LogPhase::Closed { end } if !is_valid_end(&state, end));
+        if next == state.value || is_end_obsolete {
             return Ok(state);
         }
         let (SwapOutcome::Applied(current) | SwapOutcome::Superseded(current)) =

@@ -15,6 +15,7 @@ use snapdisk_store::{PutOutcome, Store};
 
 use super::objects::{SecondaryObjects, find_entry_number};
 use crate::entry_copy::{create_seal, get_primary_keys, is_seal};
+use crate::recorded_end::RecordedEnd;
 use crate::recovery::read_entry_metadata;
 
 /// Each holds up to four objects in memory.
@@ -42,6 +43,7 @@ pub(crate) async fn seal_both_shards(
     state: &LogState,
     primary_sizes: &BTreeMap<EntryNumber, u64>,
     min_end: EntryNumber,
+    recorded_end: &RecordedEnd<'_>,
 ) -> Result<EntryNumber, ObjectError> {
     runtime.mark_coverage("secondary_shard_sealed");
     let SecondaryObjects { store, prefix, .. } = secondary;
@@ -62,10 +64,12 @@ pub(crate) async fn seal_both_shards(
     let proven_ends = [state.acknowledged_end, last_entry.and_then(|entry| entry.acknowledged_end)];
     let proven_end = proven_ends.into_iter().flatten().fold(min_end.max(start), EntryNumber::max);
     let mut unlisted = proven_end.iterate_until(EntryNumber::MAX).filter(|it| !listed.contains(it));
-    let mut numbers = start..unlisted.next().unwrap_or(proven_end).add_entries(1);
+    let listed_end = unlisted.next().unwrap_or(proven_end);
+    let mut numbers = start..listed_end.add_entries(1);
     loop {
         let seal = |number| async move {
-            let is_sealed = try_seal_all_keys(runtime, secondary, number).await?;
+            let is_sealed =
+                try_seal_all_keys(runtime, secondary, number, listed_end, recorded_end).await?;
             Ok::<_, ObjectError>(Some(number).filter(|_| is_sealed && number >= proven_end))
         };
         let attempts = stream::iter(numbers.start.iterate_until(numbers.end)).map(seal);
@@ -112,11 +116,14 @@ async fn read_entry(
 }
 
 /// Tries to end the log at `number`. Returns `false` if that entry exists, after storing it under both
-/// primary keys.
+/// primary keys. The entries below `listed_end` have existed. Also returns `true` if `recorded_end` ends the
+/// attempt.
 async fn try_seal_all_keys(
     runtime: &Runtime,
     secondary: &SecondaryObjects,
     number: EntryNumber,
+    listed_end: EntryNumber,
+    recorded_end: &RecordedEnd<'_>,
 ) -> Result<bool, ObjectError> {
     let SecondaryObjects { store, log, .. } = secondary;
     let (primary_keys, secondary_keys) =
@@ -137,6 +144,12 @@ async fn try_seal_all_keys(
                 false => return Ok(false),
             }
         };
+        let end = listed_end.max(number.add_entries(1));
+        if primary_objects.iter().any(|object| is_seal(&object.bytes))
+            && !recorded_end.try_include_entry(number, end).await?
+        {
+            return Ok(true);
+        }
         let objects = primary_keys.iter().zip(&primary_objects);
         let replacements =
             objects.filter(|(_, object)| object.bytes != intact.bytes).map(|(key, object)| {

@@ -19,6 +19,8 @@ use snapdisk_runtime::Runtime;
 use snapdisk_sim_runtime::Simulation;
 use snapdisk_store::{Shard, Store, StoreBackend, StoreConfig, open_backend};
 
+use crate::gate::GatedStore;
+
 pub const LATENCY: Duration = Duration::from_millis(50);
 pub const EPOCH: Epoch = Epoch(1);
 const BATCH_BYTES: u64 = 4096;
@@ -49,6 +51,8 @@ pub struct Fixture {
 pub struct TestShard {
     pub objects: Arc<MemoryStore>,
     pub faults: Arc<FaultyStore>,
+    /// Lies between `faults` and `objects`.
+    pub gate: Arc<GatedStore>,
 }
 
 pub fn run_test(test: impl AsyncFnOnce(Fixture)) {
@@ -65,9 +69,11 @@ fn run_with_shards(shard_count: usize, test: impl AsyncFnOnce(Fixture)) {
         let create_shard = |_| {
             let (objects, config) =
                 (Arc::new(MemoryStore::new()), FaultConfig::with_latency(LATENCY));
+            let gate = Arc::new(GatedStore { objects: objects.clone(), ..GatedStore::default() });
             TestShard {
-                faults: Arc::new(FaultyStore::new(runtime.clone(), objects.clone(), config)),
+                faults: Arc::new(FaultyStore::new(runtime.clone(), gate.clone(), config)),
                 objects,
+                gate,
             }
         };
         let shards = Vec::from_iter((0..shard_count).map(create_shard));
@@ -80,7 +86,7 @@ fn run_with_shards(shard_count: usize, test: impl AsyncFnOnce(Fixture)) {
     });
 }
 
-async fn open_store(
+pub async fn open_store(
     runtime: &Runtime,
     backends: impl Iterator<Item = Arc<dyn StoreBackend>>,
 ) -> Store {

@@ -1,7 +1,9 @@
 //! The writer, the lease and trimming, without volumes.
 #![allow(clippy::unwrap_used)]
 
+mod concurrent_takeovers;
 mod fixture;
+mod gate;
 mod secondary;
 
 use std::sync::Arc;

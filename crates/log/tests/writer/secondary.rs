@@ -65,7 +65,7 @@ fn list_repeated_keys(fixture: &Fixture) -> Vec<String> {
 }
 
 /// Stalls the primary shard for a few entries. Returns their source once all are stored.
-async fn stall_primary_briefly(fixture: &Fixture) -> Arc<Source> {
+pub async fn stall_primary_briefly(fixture: &Fixture) -> Arc<Source> {
     let source = fixture.add_source(1);
     commit_batches(fixture, &source, 40).await;
     fixture.shards[PRIMARY].faults.set_config(create_stall());
@@ -112,7 +112,7 @@ fn check_limited_damage(records: &ClosedLog) {
     assert!(records.has_last_batch(VolumeId(2), EPOCH, WriteSequence(0)));
 }
 
-fn list_entry_keys(fixture: &Fixture, number: EntryNumber) -> Vec<String> {
+pub fn list_entry_keys(fixture: &Fixture, number: EntryNumber) -> Vec<String> {
     let is_selected = |key: &String| keys::parse_secondary_key(key).unwrap().1 == number;
     list_repeated_keys(fixture).into_iter().filter(is_selected).collect()
 }

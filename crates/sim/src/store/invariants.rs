@@ -27,7 +27,7 @@ pub struct StoreState {
     pub snapshot_counts: BTreeMap<String, Vec<usize>>,
     pub log_states: BTreeMap<LogId, LogState>,
     /// The lost states that a late duplicate of their creation has replaced.
-    reverted_states: BTreeMap<LogId, LogState>,
+    pub reverted_states: BTreeMap<LogId, LogState>,
     /// The end of each closed or reclaimed log.
     log_ends: BTreeMap<LogId, EntryNumber>,
     /// The keys that are damaged now. The first PUT that replaces the damage ends that.

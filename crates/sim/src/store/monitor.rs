@@ -254,20 +254,20 @@ impl MonitoredStore {
                     assert_eq!(stored_size, Some(size), "log {log} lacks tail entry {number}");
                 }
             }
+            assert!(
+                log_state.acknowledged_end <= Some(end),
+                "log {log} is closed below its acknowledged end: {log_state:?}"
+            );
             // The seal of a rebuilt log can replace an entry that only the servers see as lost.
             let numbers = (log_state.list_untrimmed_ranges(end.add_entries(1)).into_iter())
                 .flat_map(|range| range.start.iterate_until(range.end))
                 .filter(|&number| !self.state.lock().was_trimmed_before_revert(log, number));
             for number in numbers.filter(|_| !log_state.is_rebuilt) {
                 let size_bytes = self.get_object_size(ObjectId::LogEntry { log, number });
-                // Only a corrupt copy may show that the entry has existed. The replay reports that.
-                let copy_key = keys::get_copy_key(&keys::get_log_entry_key(log, number));
-                let is_copy = |key: &String| {
-                    *key == copy_key || keys::parse_secondary_key(key) == Some((log, number))
-                };
+                // The replay reports such an entry.
                 if number < end
                     && size_bytes == Some(SEAL_LENGTH)
-                    && self.state.lock().damaged_keys.iter().any(is_copy)
+                    && self.has_only_damaged_copies(log, &log_state, number)
                 {
                     continue;
                 }
@@ -278,6 +278,41 @@ impl MonitoredStore {
             }
         }
         self.state.lock().replace_log_state(log, log_state);
+    }
+
+    /// Reports whether a copy of entry `number` is damaged, and a takeover of `log_state` finds no intact one.
+    fn has_only_damaged_copies(
+        &self,
+        log: LogId,
+        log_state: &LogState,
+        number: EntryNumber,
+    ) -> bool {
+        let copy_key = keys::get_copy_key(&keys::get_log_entry_key(log, number));
+        let is_secondary = |key: &String| keys::parse_secondary_key(key) == Some((log, number));
+        let damaged_keys = &self.state.lock().damaged_keys;
+        let objects = self.memory.list_objects(keys::ENTRY_COPIES_PREFIX);
+        let is_intact_copy = |ListedObject { key, size_bytes }: &ListedObject| {
+            (*key == copy_key || log_state.uses_secondary_shard && is_secondary(key))
+                && *size_bytes != SEAL_LENGTH
+                && !damaged_keys.contains(key)
+        };
+        damaged_keys.iter().any(|key| *key == copy_key || is_secondary(key))
+            && !objects.iter().any(is_intact_copy)
+    }
+
+    /// The log's server could acknowledge the entry that has replaced a seal, so no takeover may exclude it.
+    fn check_seal_replacement(&self, log: LogId, number: EntryNumber) {
+        let state = self.state.lock();
+        let log_state = &state.log_states[&log];
+        let is_included = match log_state.phase {
+            LogPhase::Closed { end } => number < end,
+            LogPhase::Reclaimed => true,
+            _ => Some(number) < log_state.acknowledged_end,
+        };
+        assert!(
+            is_included || log_state.is_rebuilt || state.reverted_states.contains_key(&log),
+            "entry {number} of log {log} replaces a seal, but its state lacks it: {log_state:?}"
+        );
     }
 
     fn check_secondary_deletion(&self, log: LogId, number: EntryNumber) {
@@ -393,11 +428,23 @@ impl StoreBackend for MonitoredStore {
         condition: PutCondition,
     ) -> Result<ETag, RequestError> {
         let mut segments_by_root = self.segments_by_root.lock().await;
+        let is_sealed = matches!(condition, PutCondition::IfMatch(_))
+            && self
+                .memory
+                .get(key, None)
+                .await
+                .is_ok_and(|it| it.bytes.len() as u64 == SEAL_LENGTH);
         let result = self.memory.put(key, bytes.clone(), condition).await;
         tracing::debug!(key, length = bytes.len(), is_applied = result.is_ok(), "PUT");
         let etag = result?;
         self.simulation.record_in_trace((key, &etag.0));
         self.state.lock().modification_times.insert(key.to_owned(), self.get_unix_seconds());
+        if is_sealed
+            && let Some(ObjectId::LogEntry { log, number }) =
+                keys::parse_object_key(keys::get_original_key(key))
+        {
+            self.check_seal_replacement(log, number);
+        }
         if key == COPY_RECORD_KEY {
             let CopyRecord { position, .. } = decode_record(key, &bytes);
             // Like a server, the monitor converts each manifest to the cluster generation.
