@@ -35,18 +35,33 @@ Two objects of under 100 bytes stay for each running log.
 **A truncated entry.** An independent test of this fix, by a model, truncated the kept entry to 16 bytes. A listing took it for a seal, so it was not restored from its copy, and the loss returned.
 In a rebuilt log, such an object now counts as a seal beside a longer copy only if it has a seal's bytes.
 
-**What remains.** If the store loses the state and both objects of the last entry, nothing shows the number. `rebuilt_log_is_sealed_after_the_loss_of_its_last_entry_and_its_copy`
-is expected to fail. An owner of the previous release still trims all of its entries.
+An owner of the previous release still trims all of its entries.
+
+## The loss of the last entry too
+
+If the store loses the state and both objects of the last entry, nothing shows the number, and the loss returned.
 
 No rule of the takeover alone can seal that log. A commit that takes one round trip creates a new key, and is stopped only by a seal under that key. Two idle owners, one at entry 3 and one at entry 300, leave the same
-bucket once those three objects are lost, and a takeover can seal only finitely many keys. Further witnesses only raise the number of objects that must be lost. These options remain, and none was built:
+bucket once those three objects are lost, and a takeover can seal only finitely many keys. Further witnesses only raise the number of objects that must be lost. So the writer must notice the takeover. Only the last option was built:
 
 | Option | Effect | Cost |
 |---|---|---|
 | Confirm each commit by the peer set after its PUTs | It ends the loss for a server with peers. | Each flush waits for its slowest peer, or for a second round trip to the store. |
 | Commit by a CAS on one of a fixed set of keys | A lost key fails the commit, and a takeover can seal all of them. | A new log format. |
 | If a log that had entries lists none, `volume recover` requires the owner's exit or `declare-lost`; otherwise also seal the numbers after the first gap | It covers the loss of a bounded number of last entries. | An operator's command in that case, and `declare-lost` must learn to record it for a log without a replica set. |
+| **Compare the `Date` of the entry's response with that of the last renewal** | It covers the loss of any number of entries, and needs no peer. | None, unless those dates are over 3 s apart. One commit then also reads the log state. |
 
-**Tests.** `damaged_logs/replaced_owner.rs`, the simulator's round `lose_state_of_paused_owner`, and the mutations `last-entry-trimmed` and `gap-of-rebuilt-log-not-sealed`.
+**Wrong guess.** "A commit that takes one round trip is stopped only by a seal" overlooked that the response has the store's time. The takeover of a rebuilt log starts after the last renewal, and waits for 3 s and then for 60 s.
+So an entry that is stored within a few seconds of a renewal precedes that takeover's listing. The date of a renewal is read before it is sent: afterwards, it could be that of a response from after the pause.
+Each shard has its own clock, so an entry on the secondary shard is compared with that shard's date. `models/lost-log-ends.pml` has the rule. No format changes.
+
+**What remains.** The limit is the lease plus 2 s, and at most 30 s. The loss still needs those three objects and a stopped clock, and now also one of these:
+
+- The store sends no `Date`, or its clock is set back by about the length of the pause.
+- The takeover is faster than that limit, since it does not wait for 60 s. That needs a late duplicate in place of the lost state, or the loss of only a replicated log's state. With the default lease, the latter takes 4.6 s, unless a firewall has also faked an exit.
+
+## Tests
+
+`crates/log/tests/writer/late_entries.rs`, `damaged_logs/replaced_owner.rs`, the simulator's round `lose_state_of_paused_owner`, and the mutations `last-entry-trimmed`, `late-entry-not-confirmed` and `gap-of-rebuilt-log-not-sealed`.
 The round's first version detected neither: its last reader used the bare name, which is refused after a recovery, and so ended the round without a check. Few seeds reach the round, so the store monitor
-also checks the first rule in each log state.
+also checks the first rule in each log state. The date would hide a missing seal, so the tests of the seal also require that the writer has met one.

@@ -12,6 +12,7 @@ use snapdisk_records::{ObjectError, SwapOutcome, Versioned, VersionedRecord, rep
 use crate::RENEWALS_PER_LEASE;
 use crate::cleanup::{compute_cleanup_start, delete_entries};
 use crate::handle::Log;
+use crate::ownership::ShardDates;
 use crate::preparation::Preparation;
 use crate::retried_writes::retry_write;
 use crate::state::{create_progress_marker, is_reverted};
@@ -43,6 +44,8 @@ async fn send_renewals(
     let peer_set = &log.ownership.peer_check.named_set;
     let secondary_use = &log.secondary_use;
     let interval = log.config.lease_duration / RENEWALS_PER_LEASE;
+    let state_key = keys::get_log_state_key(log.get_id());
+    let secondary_prefix = log.secondary.as_ref().map(|it| it.objects.prefix.as_str());
     let mut sent_at = runtime.now();
     loop {
         tokio::select! {
@@ -63,6 +66,7 @@ async fn send_renewals(
         next.uses_secondary_shard = requested_use == Some(true);
         next.is_overloaded |= log.store.has_congested_shard();
         sent_at = runtime.now();
+        let dates = ShardDates::read(&log.store, secondary_prefix.into_iter().chain([&*state_key]));
         let round = store_check.rounds.start_round();
         let send = || retry_write(runtime, || replace_log_state(&log, &current, &next));
         // The store's own timeouts exceed the lease, and would delay recovery from an outage. The
@@ -89,6 +93,7 @@ async fn send_renewals(
             }
         }
         store_check.renewed_version.store(next.version, Ordering::Release);
+        store_check.proven_dates.record_proof(dates);
         lease.extend(sent_at);
         store_check.rounds.confirm_round(round);
         log.set_copy.mark_stored(next.replica_set_copy);

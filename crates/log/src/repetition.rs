@@ -94,7 +94,10 @@ async fn repeat_upload(log: Arc<Log>, secondary: Arc<SecondaryShard>, entry: Sen
     let (runtime, keys) = (&log.runtime, secondary.objects.get_keys(entry.number));
     let sent_at = runtime.now();
     runtime.record_event(&crate::events::LOG_ENTRY_REPEATED);
-    let upload = upload_pair(runtime, &log.store, &keys, &entry.bytes);
+    let upload = async {
+        upload_pair(runtime, &log.store, &keys, &entry.bytes).await?;
+        log.ownership.store_check.confirm_upload(&keys[0]).await
+    };
     let result = runtime.timeout(UPLOAD_TIMEOUT, upload).await;
     match result {
         Ok(Ok(())) if confirm_entry(&log, &secondary, &entry) => {

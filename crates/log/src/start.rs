@@ -28,7 +28,8 @@ pub async fn start_log(
 ) -> Result<Arc<Log>, ObjectError> {
     let lease = Lease::new(runtime.clone(), config.lease_duration);
     let (id, state) = create_log_state(&runtime, &store, &config, shard_index, &lease).await?;
-    let store_check = Arc::new(StoreCheck::new(runtime.clone(), store.clone(), id, lease));
+    let store_check =
+        Arc::new(StoreCheck::new(runtime.clone(), store.clone(), id, lease, config.lease_duration));
     let ownership = Ownership::new(store_check.clone());
     let log = Arc::new(Log::new(runtime, store, config, id, ownership));
     let guard = FenceGuard(log.clone());

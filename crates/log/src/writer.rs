@@ -135,6 +135,10 @@ async fn upload_entry(log: &Arc<Log>, store: &Store, entry: Entry) -> Result<Ent
     let keys = get_primary_keys(log.get_id(), entry.number);
     let upload = upload_pair(&log.runtime, store, &keys, &entry.bytes);
     let upload = log.runtime.measure_stage(Stage::EntryUpload, upload);
+    let upload = async {
+        upload.await?;
+        log.ownership.store_check.confirm_upload(&keys[0]).await
+    };
     match &log.secondary {
         Some(secondary) => {
             let (number, end, bytes) = (entry.number, entry.end, entry.bytes.clone());

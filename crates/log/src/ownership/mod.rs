@@ -7,6 +7,7 @@
 
 pub mod counters;
 mod peer_set;
+mod proven_dates;
 mod rounds;
 mod store_check;
 mod unconfirmed;
@@ -20,6 +21,7 @@ use snapdisk_format::log::peer_set::SetMember;
 use snapdisk_runtime::{Instant, Runtime, Watch};
 
 use self::peer_set::{PeerCheck, SetStatus};
+pub(crate) use self::proven_dates::ShardDates;
 pub(crate) use self::rounds::{ConfirmationRounds, RoundNumber};
 pub(crate) use self::store_check::StoreCheck;
 pub use self::unconfirmed::{ReleaseProof, Unconfirmed};

@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use snapdisk_format::log::{LogPhase, SEAL_LENGTH};
-use snapdisk_format::{EntryNumber, LogId};
+use snapdisk_format::{EntryNumber, LogId, keys};
 use snapdisk_records::ObjectError;
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
+use super::proven_dates::{ProvenDates, ShardDates};
 use super::rounds::{ConfirmationRounds, RoundNumber};
-use crate::lease::Lease;
+use crate::lease::{Fenced, Lease};
 use crate::recovery::list_entries;
 use crate::state::{is_reverted, read_log_state};
 
@@ -32,12 +33,43 @@ pub(crate) struct StoreCheck {
     pub rounds: ConfirmationRounds,
     /// The version of the log state that the last successful renewal stored.
     pub renewed_version: AtomicU64,
+    pub proven_dates: ProvenDates,
 }
 
 impl StoreCheck {
-    pub fn new(runtime: Runtime, store: Store, incarnation: LogId, lease: Lease) -> Self {
+    pub fn new(
+        runtime: Runtime,
+        store: Store,
+        incarnation: LogId,
+        lease: Lease,
+        lease_duration: Duration,
+    ) -> Self {
         let (rounds, renewed_version) = Default::default();
-        Self { runtime, store, incarnation, lease, rounds, renewed_version }
+        // A takeover seals a log without entries at the right number, whatever the store has lost.
+        let dates = ShardDates::read(&store, [keys::get_log_state_key(incarnation).as_str()]);
+        let proven_dates = ProvenDates::new(lease_duration, dates);
+        Self { runtime, store, incarnation, lease, rounds, renewed_version, proven_dates }
+    }
+
+    /// Follows the upload of an entry to the shard of `key`. Awaits a round if that shard's `Date` permits
+    /// a takeover that has sealed another number.
+    pub async fn confirm_upload(&self, key: &str) -> Result<(), Fenced> {
+        let dates = ShardDates::read(&self.store, [key]);
+        if self.proven_dates.are_recent(&dates) {
+            return Ok(());
+        }
+        self.runtime.mark_coverage("late_log_entry_awaited_round");
+        tokio::select! {
+            biased;
+            () = self.lease.wait_until_fenced() => return Err(Fenced),
+            () = self.rounds.wait_until_confirmed(self.rounds.request_round()) => {}
+        }
+        // A read that reveals a takeover also ends its round.
+        if self.lease.is_fenced() {
+            return Err(Fenced);
+        }
+        self.proven_dates.record_proof(dates);
+        Ok(())
     }
 
     /// Reads the log state for the requested rounds. If a read fails or exceeds `read_timeout`, the

@@ -27,9 +27,8 @@ struct Taker {
 
 impl Taker {
     async fn new(fixture: &Fixture) -> Self {
-        let gates = Vec::from_iter(fixture.shards.iter().map(|shard| {
-            Arc::new(GatedStore { objects: shard.objects.clone(), ..GatedStore::default() })
-        }));
+        let gates =
+            Vec::from_iter(fixture.shards.iter().map(|it| GatedStore::new(it.objects.clone())));
         let store = open_store(&fixture.runtime, gates.iter().map(|it| it.clone() as _)).await;
         Self { store, gates }
     }
@@ -40,8 +39,18 @@ impl Taker {
         }
     }
 
+    fn block_put(&self, key: &str) {
+        for gate in &self.gates {
+            gate.blocked_puts.lock().insert(key.to_owned());
+        }
+    }
+
     fn unblock_responses(&self) {
         self.gates.iter().for_each(|gate| gate.blocked_responses.update(|keys| keys.clear()));
+    }
+
+    fn unblock_puts(&self) {
+        self.gates.iter().for_each(|gate| gate.blocked_puts.update(|keys| keys.clear()));
     }
 
     async fn finish_sealing(&self, fixture: &Fixture, attempt: SealingAttempt) -> LogState {
@@ -69,16 +78,22 @@ async fn start_takeovers(fixture: &Fixture) -> [SealingAttempt; 2] {
     [start().await, start().await]
 }
 
-/// One takeover reads `lost_key`, and continues only after the other has closed the log without it.
-async fn close_log_before_restore(fixture: &Fixture, lost_key: &str) -> LogState {
+/// One takeover reads `lost_key`, and waits for the request that `block_request` selects until the other has
+/// closed the log without that object.
+async fn close_log_before_restore(
+    fixture: &Fixture,
+    lost_key: &str,
+    block_request: impl Fn(&Taker),
+) -> LogState {
     let [slow_attempt, attempt] = start_takeovers(fixture).await;
     let slow_taker = Taker::new(fixture).await;
-    slow_taker.block_response(lost_key);
+    block_request(&slow_taker);
     let close = async {
         fixture.runtime.sleep(STEP_DURATION).await;
         fixture.store.delete(&[lost_key.to_owned()]).await.unwrap();
         let state = Taker::new(fixture).await.finish_sealing(fixture, attempt).await;
         slow_taker.unblock_responses();
+        slow_taker.unblock_puts();
         state
     };
     futures::join!(slow_taker.finish_sealing(fixture, slow_attempt), close).1
@@ -104,7 +119,10 @@ fn entry_at_the_end_of_a_closed_log_is_not_acknowledged() {
             let (source, number) = (fixture.add_source(1), EntryNumber(0));
             let [key, copy_key] = get_primary_keys(&fixture, number);
             send_entry(&fixture, &source, &[key]).await;
-            let state = close_log_before_restore(&fixture, &copy_key).await;
+            let state = close_log_before_restore(&fixture, &copy_key, |taker| {
+                taker.block_response(&copy_key)
+            })
+            .await;
             assert_eq!(state.phase, LogPhase::Closed { end: number });
             if is_reclaimed {
                 let Fixture { runtime, store, log, .. } = &fixture;
@@ -125,9 +143,11 @@ fn repeated_entry_at_the_end_of_a_closed_log_is_not_acknowledged() {
         let prefix = prefixes.find(is_secondary).unwrap();
         let [lost_key, blocked_key] = keys::get_secondary_keys(&prefix, number);
         let [key, copy_key] = get_primary_keys(&fixture, number);
-        send_entry(&fixture, &source, &[key, copy_key, blocked_key]).await;
+        send_entry(&fixture, &source, &[key, copy_key, blocked_key.clone()]).await;
         assert_eq!(list_entry_keys(&fixture, number), [lost_key.as_str()]);
-        let state = close_log_before_restore(&fixture, &lost_key).await;
+        let state =
+            close_log_before_restore(&fixture, &lost_key, |taker| taker.block_put(&blocked_key))
+                .await;
         assert_eq!(state.phase, LogPhase::Closed { end: number });
         assert!(!resume_entries(&fixture, &source).await, "a lost entry is acknowledged");
     });
@@ -147,11 +167,11 @@ fn log_is_not_closed_at_seals_that_another_takeover_replaces() {
             runtime.sleep(STEP_DURATION).await;
             store.delete(std::slice::from_ref(&copy_key)).await.unwrap();
             // The first takeover stops just before it replaces the seal.
-            restoring_taker.gates[0].blocked_puts.lock().insert(key.clone());
+            restoring_taker.block_put(&key);
             restoring_taker.unblock_responses();
             runtime.sleep(STEP_DURATION).await;
             let state = Taker::new(&fixture).await.finish_sealing(&fixture, attempt).await;
-            restoring_taker.gates[0].blocked_puts.update(|keys| keys.clear());
+            restoring_taker.unblock_puts();
             state
         };
         let restore = restoring_taker.finish_sealing(&fixture, restoring_attempt);
@@ -174,7 +194,9 @@ fn restore_of_a_rebuilt_log_keeps_the_seal_of_another_takeover() {
         let state_key = keys::get_log_state_key(log.get_id());
         let bytes = LogState { is_rebuilt: true, ..state }.encode(&state_key);
         store.put_hint(&state_key, bytes).await.unwrap();
-        let state = close_log_before_restore(&fixture, &copy_key).await;
+        let state =
+            close_log_before_restore(&fixture, &copy_key, |taker| taker.block_response(&copy_key))
+                .await;
         assert_eq!(state.phase, LogPhase::Closed { end: number });
         assert!(!resume_entries(&fixture, &source).await, "a lost entry is acknowledged");
     });

@@ -51,7 +51,7 @@ pub struct Fixture {
 pub struct TestShard {
     pub objects: Arc<MemoryStore>,
     pub faults: Arc<FaultyStore>,
-    /// Lies between `faults` and `objects`.
+    /// Lies between the log and `faults`.
     pub gate: Arc<GatedStore>,
 }
 
@@ -69,16 +69,12 @@ fn run_with_shards(shard_count: usize, test: impl AsyncFnOnce(Fixture)) {
         let create_shard = |_| {
             let (objects, config) =
                 (Arc::new(MemoryStore::new()), FaultConfig::with_latency(LATENCY));
-            let gate = Arc::new(GatedStore { objects: objects.clone(), ..GatedStore::default() });
-            TestShard {
-                faults: Arc::new(FaultyStore::new(runtime.clone(), gate.clone(), config)),
-                objects,
-                gate,
-            }
+            let faults = Arc::new(FaultyStore::new(runtime.clone(), objects.clone(), config));
+            TestShard { gate: GatedStore::new(faults.clone()), faults, objects }
         };
         let shards = Vec::from_iter((0..shard_count).map(create_shard));
         let store = open_store(&runtime, shards.iter().map(|it| it.objects.clone() as _)).await;
-        let log_store = open_store(&runtime, shards.iter().map(|it| it.faults.clone() as _)).await;
+        let log_store = open_store(&runtime, shards.iter().map(|it| it.gate.clone() as _)).await;
         let accepted_entries = Arc::<Mutex<_>>::default();
         let sink = Box::new(Sink(accepted_entries.clone()));
         let log = start_log(runtime.clone(), log_store.clone(), CONFIG, 0, sink).await.unwrap();

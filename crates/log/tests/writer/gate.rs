@@ -3,26 +3,34 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use snapdisk_emulator::MemoryStore;
 use snapdisk_runtime::Watch;
 use snapdisk_store::{ETag, ListPage, Object, PutCondition, RequestError, StoreBackend};
 
-#[derive(Default)]
 pub struct GatedStore {
-    pub objects: Arc<MemoryStore>,
+    backend: Arc<dyn StoreBackend>,
+    /// Is added to each `Date`. To a server, that looks like a pause in which its clock has stopped.
+    pub added_seconds: AtomicU64,
     /// A PUT waits before it is applied.
     pub blocked_puts: Watch<BTreeSet<String>>,
     /// A GET waits after it has read the object.
     pub blocked_responses: Watch<BTreeSet<String>>,
 }
 
+impl GatedStore {
+    pub fn new(backend: Arc<dyn StoreBackend>) -> Arc<Self> {
+        let (added_seconds, blocked_puts, blocked_responses) = Default::default();
+        Arc::new(Self { backend, added_seconds, blocked_puts, blocked_responses })
+    }
+}
+
 #[async_trait]
 impl StoreBackend for GatedStore {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
-        let result = self.objects.get(key, range).await;
+        let result = self.backend.get(key, range).await;
         self.blocked_responses.wait_until(|keys| !keys.contains(key)).await;
         result
     }
@@ -34,7 +42,7 @@ impl StoreBackend for GatedStore {
         condition: PutCondition,
     ) -> Result<ETag, RequestError> {
         self.blocked_puts.wait_until(|keys| !keys.contains(key)).await;
-        self.objects.put(key, bytes, condition).await
+        self.backend.put(key, bytes, condition).await
     }
 
     async fn list(
@@ -42,10 +50,14 @@ impl StoreBackend for GatedStore {
         prefix: &str,
         start_after: Option<&str>,
     ) -> Result<ListPage, RequestError> {
-        self.objects.list(prefix, start_after).await
+        self.backend.list(prefix, start_after).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
-        self.objects.delete(keys).await
+        self.backend.delete(keys).await
+    }
+
+    fn get_response_date(&self, key: &str) -> Option<u64> {
+        Some(self.backend.get_response_date(key)? + self.added_seconds.load(Ordering::Relaxed))
     }
 }

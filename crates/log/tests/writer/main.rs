@@ -4,6 +4,7 @@
 mod concurrent_takeovers;
 mod fixture;
 mod gate;
+mod late_entries;
 mod secondary;
 
 use std::sync::Arc;

@@ -22,7 +22,7 @@ const COMMIT_INTERVAL: Duration = Duration::from_millis(40);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns the latency of one commit, or `None` after [`COMMIT_TIMEOUT`].
-async fn commit_batch(fixture: &Fixture, source: &Arc<Source>) -> Option<Duration> {
+pub async fn commit_batch(fixture: &Fixture, source: &Arc<Source>) -> Option<Duration> {
     let (runtime, start) = (&fixture.runtime, fixture.runtime.now());
     source.submit_batch();
     let sequence = source.get_submitted_sequence();
@@ -76,7 +76,7 @@ pub async fn stall_primary_briefly(fixture: &Fixture) -> Arc<Source> {
 }
 
 /// Acknowledges five entries that never reach the primary shard. Returns their source and the first number.
-async fn commit_only_on_secondary(fixture: &Fixture) -> (Arc<Source>, EntryNumber) {
+pub async fn commit_only_on_secondary(fixture: &Fixture) -> (Arc<Source>, EntryNumber) {
     let source = stall_primary_briefly(fixture).await;
     let first_number = fixture.log.get_stored_end();
     let outage = FaultConfig { operations: vec![Operation::Put], ..create_outage() };

@@ -1,4 +1,4 @@
-//! An owner whose clock has stopped resumes after the close of its rebuilt log. Only the seal stops its commits.
+//! An owner whose clock has stopped resumes after the close of its rebuilt log.
 
 use std::time::Duration;
 
@@ -72,6 +72,12 @@ async fn expect_no_success<T>(
     assert!(!matches!(result, Ok(Ok(_))), "{SYMPTOM}");
 }
 
+/// The store's `Date` alone would also prevent the success.
+async fn expect_seal<T>(cluster: &Cluster, flush: impl Future<Output = Result<T, ClientError>>) {
+    expect_no_success(cluster, flush).await;
+    assert!(cluster.simulation.get_event_count("fenced_by_seal") > 0, "the entry had no seal");
+}
+
 /// The commit of a write through `NAME` is its only proof, as for a FUA write.
 async fn connect_write_through(cluster: &Cluster) -> Client {
     cluster.create_volume("v0").await;
@@ -88,7 +94,7 @@ fn idle_rebuilt_log_is_sealed_at_its_next_entry() {
                 cluster.objects.put(&key, bytes, PutCondition::IfAbsent).await.unwrap();
             }
             replace_owner(cluster).await;
-            expect_no_success(cluster, client.write(0, create_block(4))).await;
+            expect_seal(cluster, client.write(0, create_block(4))).await;
         });
     }
 }
@@ -103,7 +109,7 @@ fn idle_rebuilt_replicated_log_is_sealed_at_its_next_entry() {
         let client = cluster.connect(0, "v0").await;
         commit_and_trim(cluster, &client).await;
         replace_owner(cluster).await;
-        expect_no_success(cluster, client.write(0, create_block(4))).await;
+        expect_seal(cluster, client.write(0, create_block(4))).await;
     });
 }
 
@@ -128,7 +134,7 @@ fn gateway_gets_no_commit_from_an_idle_rebuilt_log() {
         process.pause_and_stop_clock();
         replace_owner(cluster).await;
         process.resume();
-        expect_no_success(cluster, commit_value(&client, 4)).await;
+        expect_seal(cluster, commit_value(&client, 4)).await;
     });
 }
 
@@ -154,7 +160,7 @@ fn rebuilt_log_is_sealed_at_an_entry_in_flight() {
         let last_key = list_entries(cluster, log).pop().unwrap().key;
         assert_eq!(last_key, get_log_entry_key(log, gap.add_entries(1)));
         replace_owner(cluster).await;
-        expect_no_success(cluster, write).await;
+        expect_seal(cluster, write).await;
         expect_block(cluster, &get_write_back_name(&cluster.read_manifest("v0").await), 1).await;
     });
 }
@@ -168,14 +174,13 @@ fn last_entry_with_the_length_of_a_seal_is_restored_from_its_copy() {
         let prefix = cluster.objects.get(&key, Some(0..SEAL_LENGTH)).await.unwrap().bytes;
         cluster.objects.put(&key, prefix, PutCondition::Always).await.unwrap();
         replace_owner(cluster).await;
-        expect_no_success(cluster, client.write(0, create_block(4))).await;
+        expect_seal(cluster, client.write(0, create_block(4))).await;
     });
 }
 
-/// A limit of the fault model: no object then shows the log's next number.
+/// No object then shows the log's next number, so only the store's `Date` reveals the pause.
 #[test]
-#[should_panic(expected = "the replaced owner acknowledged a flush")]
-fn rebuilt_log_is_sealed_after_the_loss_of_its_last_entry_and_its_copy() {
+fn replaced_owner_commits_nothing_after_the_loss_of_its_last_entry_and_its_copy() {
     run_cluster(3, async |cluster| {
         let client = connect_write_through(cluster).await;
         commit_and_trim(cluster, &client).await;

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use snapdisk_emulator::FaultConfig;
-use snapdisk_format::keys::{get_log_entry_key, get_log_state_key};
+use snapdisk_format::keys::{get_copy_key, get_log_entry_key, get_log_state_key};
+use snapdisk_format::log::EntrySummary;
 use snapdisk_store::Operation;
 use snapdisk_workload::BLOCK_BYTES;
 
@@ -14,8 +15,8 @@ use crate::cluster::CLIENT_HOST;
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(100);
 
 impl Round<'_> {
-    /// The log is idle and trimmed, or has a gap among its entries in flight. A write that the owner
-    /// acknowledges after the volume's recovery must be readable.
+    /// The log is idle and trimmed, and may lose its last entry, or has a gap among its entries in flight. A write
+    /// that the owner acknowledges after the volume's recovery must be readable.
     pub(super) async fn lose_state_of_paused_owner(&self) -> Option<()> {
         let Self { cluster, name, node, workload, .. } = self;
         let runtime = &cluster.runtime;
@@ -45,6 +46,18 @@ impl Round<'_> {
                 .filter(|&it| is_owner && it == log)?;
             node.get_process().pause_and_stop_clock();
             self.set_node_unreachable(node, true);
+            let state = cluster.store.find_log_state(log)?;
+            let is_empty = |it: &EntrySummary| it.last_sequences.is_empty();
+            if pending_write.is_none()
+                && state.trim_point.add_entries(1) == state.stored_end
+                && matches!(&state.summaries[..], [summary] if is_empty(summary))
+                && workload.random.draw_bool(0.5)
+            {
+                let key = get_log_entry_key(log, state.trim_point);
+                cluster.damage.damage_object(&get_copy_key(&key), None).await;
+                cluster.damage.damage_object(&key, None).await;
+                runtime.mark_coverage("paused_owner_lost_last_entry");
+            }
             cluster.damage.damage_object(&get_log_state_key(log), None).await;
             self.recover_volume().await
         };
