@@ -65,7 +65,7 @@ The same cluster without rebalancing, with `secondary_shard` off and on alternat
 | Slow | 636, 789, 641; 84 | 83, 513, 91; 110 to 123, as the mean of one slow and three healthy servers |
 
 A server used 0.15 to 0.22 cores without it, and 0.18 to 0.23 with it. With the Amazon S3 profile on four shards, one run gave 114 ms (106), and 126 ms (112) with a tail of 2%: **no gain, for a tenth more PUTs.**
-Those tails are independent for each request, so a hedge already covers them, and they keep the secondary shard active all the time. Activating it only for stalls that delay consecutive entries is the next step.
+Those tails are independent for each request, so a hedge already covers them, and they keep the secondary shard active all the time. [The activation](#activation) has changed since.
 
 On 18 separate machines, two runs of 30 s each had a p99 at the clients of 108 and 136 ms with it, and of 154 and 1,018 ms without; in the last, one shard was slow for 20 s. The wait inside the servers had a p99.9 of 149 and 156 ms, against 205 and 206.
 
@@ -74,6 +74,22 @@ A pause of 30 s after any upload of over 2 s changed neither, and was dropped. O
 
 **Tests.** In 500 seeds, the secondary shard acknowledged 695 entries and was sealed 200 times. Each of the eight mutations in `secondary-shard.toml` fails a test in `crates/log/tests/writer/secondary.rs`.
 They ran on only five seeds, which detect three of them.
+
+## Activation
+
+The first rule counted late entries: three within about 3 s. An independent test, by a model, found the secondary shard active all the time on a healthy store with Amazon S3's latencies.
+That cost a tenth more PUTs, and every failover needed two shards. The option `secondary_shard = false` avoided it, but a default must not need that.
+
+A stall delays consecutive uploads, and for long. An independent tail delays single ones, and a hedge ends it at under twice the delay after which an upload is late. So each late upload now has a weight, from zero at that delay to one at twice the delay,
+and one that is not late resets the sum. The limit of one keeps a single very slow upload from sufficing.
+
+| Rule; 5,000 entries in virtual time, one seed | Amazon S3 profile | With a tail of 2% and 400 ms |
+|---|---|---|
+| Three late entries within about 3 s | Activated | Not run |
+| A sum of 1, 1.25 or 1.5 | Not activated | Activated |
+| A sum of 2, 2.5 or **3** | Not activated | Not activated |
+
+With 3, a stall of about 100 ms activates the shard of a busy log, and so does a latency that doubles and stays. The option then had no use, and was removed. Tests: `independent_tails_do_not_activate_the_secondary_shard` and `lasting_delay_of_the_primary_shard_activates_the_secondary_one`.
 
 ## Bugs
 

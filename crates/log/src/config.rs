@@ -16,8 +16,6 @@ pub struct LogConfig {
     /// The time between deletions of trimmed entries.
     pub cleanup_interval: Duration,
     pub is_compression_enabled: bool,
-    /// In a sharded store, late entries are repeated on a second shard.
-    pub is_secondary_shard_enabled: bool,
 }
 
 impl LogConfig {
@@ -27,7 +25,6 @@ impl LogConfig {
         Self {
             entry_bytes: self.entry_bytes * 2,
             max_entries_in_flight: self.max_entries_in_flight.div_ceil(2),
-            is_secondary_shard_enabled: false,
             ..self.clone()
         }
     }

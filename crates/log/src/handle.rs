@@ -66,7 +66,7 @@ impl Log {
         ownership: Ownership,
     ) -> Self {
         Self {
-            secondary: SecondaryShard::new(&store, id, &config).map(Arc::new),
+            secondary: SecondaryShard::new(&store, id).map(Arc::new),
             runtime,
             store,
             config,
@@ -90,13 +90,13 @@ impl Log {
         }
     }
 
-    /// Returns an empty log that shares this log's lease.
+    /// Returns an empty log that shares this log's lease. Its replicas replace a secondary shard.
     pub(crate) fn create_replicated_log(&self) -> Arc<Self> {
         let (runtime, store) = (self.runtime.clone(), self.store.clone());
         let id = self.id.get_replicated_log();
         let ownership = self.ownership.create_for_replicated_log();
         let log = Self::new(runtime, store, self.config.create_replicated_config(), id, ownership);
-        Arc::new(Self { set_copy: self.set_copy.clone(), ..log })
+        Arc::new(Self { set_copy: self.set_copy.clone(), secondary: None, ..log })
     }
 
     pub fn get_id(&self) -> LogId {

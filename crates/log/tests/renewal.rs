@@ -30,7 +30,6 @@ async fn renewals_outlast_a_stall_of_the_request_threads_but_not_a_hang() {
         index_interval: 1,
         cleanup_interval: Duration::from_secs(60),
         is_compression_enabled: false,
-        is_secondary_shard_enabled: true,
     };
     let log =
         start_log(runtime.clone(), store.clone(), config, 0, Box::new(UnusedSink)).await.unwrap();

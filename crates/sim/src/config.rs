@@ -169,7 +169,6 @@ fn draw_engine(random: &Random) -> EngineConfig {
         log_entry_bytes: random.pick_item(&[1, 4 * MIB]),
         log_index_interval: random.pick_item(&[1, 4, 32]),
         log_cleanup_interval: pick_milliseconds(random, &[200, 2_000]),
-        is_secondary_shard_enabled: true,
         max_inline_batch_bytes,
         large_commit_bytes: max_inline_batch_bytes * random.pick_item(&[0, 2, 5]),
         bulk_batch_bytes: max_inline_batch_bytes + random.pick_item(&[16 * KIB, 8 * MIB]),

@@ -42,8 +42,6 @@ pub struct EngineConfig {
     pub log_index_interval: u64,
     /// The time between deletions of trimmed log entries.
     pub log_cleanup_interval: Duration,
-    /// In a sharded store, late log entries are repeated on a second shard.
-    pub is_secondary_shard_enabled: bool,
     /// A larger batch is uploaded as a segment, and the log carries only its layout.
     pub max_inline_batch_bytes: u64,
     /// Up to this size, a batch that a client's flush awaits may still use the log, within a budget
@@ -80,7 +78,6 @@ impl EngineConfig {
             index_interval: self.log_index_interval,
             cleanup_interval: self.log_cleanup_interval,
             is_compression_enabled,
-            is_secondary_shard_enabled: self.is_secondary_shard_enabled,
         }
     }
 }
@@ -95,7 +92,6 @@ impl Default for EngineConfig {
             log_entry_bytes: 4 << 20,
             log_index_interval: 32,
             log_cleanup_interval: Duration::from_secs(10),
-            is_secondary_shard_enabled: true,
             max_inline_batch_bytes: 1 << 20,
             large_commit_bytes: 5 << 20,
             bulk_batch_bytes: 8 << 20,

@@ -16,7 +16,6 @@ use snapdisk_store::Store;
 
 use self::objects::SecondaryObjects;
 use self::policy::RepeatPolicy;
-use crate::config::LogConfig;
 
 /// The secondary shard of a log that this process writes.
 pub(crate) struct SecondaryShard {
@@ -25,11 +24,9 @@ pub(crate) struct SecondaryShard {
 }
 
 impl SecondaryShard {
-    /// Returns `None` if `config` disables the secondary shard, or if `store` has one shard.
-    pub fn new(store: &Store, log: LogId, config: &LogConfig) -> Option<Self> {
-        let objects =
-            SecondaryObjects::new(store, log).filter(|_| config.is_secondary_shard_enabled)?;
-        Some(Self { objects, state: Watch::default() })
+    /// Returns `None` if `store` has one shard.
+    pub fn new(store: &Store, log: LogId) -> Option<Self> {
+        Some(Self { objects: SecondaryObjects::new(store, log)?, state: Watch::default() })
     }
 }
 

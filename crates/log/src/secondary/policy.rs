@@ -7,9 +7,10 @@ use snapdisk_store::LatencyTracker;
 
 /// The weight of each entry in the shares of late uploads: about 3 s of a busy log.
 const SAMPLE_WEIGHT: f64 = 1.0 / 128.0;
-/// Three late entries in a row exceed this share, and activate the secondary shard.
-const ACTIVATION_SHARE: f64 = 0.02;
-/// The secondary shard stays active for this long after that share was last exceeded.
+/// Consecutive late uploads with this total weight activate the secondary shard. The weight of one grows from
+/// zero at its delay to one at twice that. A hedge covers an independent tail, whose uploads are rarely consecutive.
+const ACTIVATION_WEIGHT: f64 = 3.0;
+/// The secondary shard stays active for this long after that weight was last reached.
 const ACTIVE_DURATION: Duration = Duration::from_secs(60);
 /// Above this share of late entries, each entry is sent to both shards at once.
 const IMMEDIATE_SHARE: f64 = 0.25;
@@ -34,6 +35,7 @@ pub(crate) struct RepeatPolicy {
     secondary_latencies: LatencyTracker,
     late_share: f64,
     late_repeat_share: f64,
+    consecutive_late_weight: f64,
     /// The primary uploads in flight that are late.
     pub late_upload_count: usize,
     repeat_count: usize,
@@ -69,7 +71,8 @@ impl RepeatPolicy {
     }
 
     pub fn record_deactivation(&mut self) {
-        (self.late_share, self.needed_until) = (0.0, Instant::default());
+        (self.late_share, self.consecutive_late_weight) = (0.0, 0.0);
+        self.needed_until = Instant::default();
         self.secondary_latencies = LatencyTracker::default();
     }
 
@@ -113,11 +116,15 @@ impl RepeatPolicy {
     pub fn record_primary_upload(&mut self, now: Instant, size_bytes: u64, latency: Duration) {
         self.late_share *= 1.0 - SAMPLE_WEIGHT;
         self.late_repeat_share *= 1.0 - SAMPLE_WEIGHT;
-        if self.find_delay(size_bytes).is_some_and(|it| (it..UPLOAD_TIMEOUT).contains(&latency)) {
-            self.late_share += SAMPLE_WEIGHT;
-            if self.late_share > ACTIVATION_SHARE {
-                self.needed_until = now + ACTIVE_DURATION;
+        match self.find_delay(size_bytes).filter(|&it| (it..UPLOAD_TIMEOUT).contains(&latency)) {
+            Some(delay) => {
+                self.late_share += SAMPLE_WEIGHT;
+                self.consecutive_late_weight += (latency.div_duration_f64(delay) - 1.0).min(1.0);
             }
+            None => self.consecutive_late_weight = 0.0,
+        }
+        if self.consecutive_late_weight >= ACTIVATION_WEIGHT {
+            self.needed_until = now + ACTIVE_DURATION;
         }
         self.primary_latencies.record_latency(size_bytes, latency);
     }

@@ -32,7 +32,6 @@ pub const CONFIG: LogConfig = LogConfig {
     index_interval: 4,
     cleanup_interval: Duration::from_secs(10),
     is_compression_enabled: false,
-    is_secondary_shard_enabled: true,
 };
 
 pub struct Fixture {

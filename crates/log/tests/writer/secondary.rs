@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use snapdisk_emulator::{DelayRange, FaultConfig};
+use snapdisk_emulator::{DelayRange, FaultConfig, LatencyProfile};
 use snapdisk_format::envelope::Record;
 use snapdisk_format::log::{LogPhase, LogState, SEAL_LENGTH};
 use snapdisk_format::{EntryNumber, Feature, VolumeId, WriteSequence, keys};
@@ -124,6 +124,32 @@ fn log_without_late_entries_does_not_use_the_secondary_shard() {
         assert!(commit_batches(&fixture, &source, 200).await < LATENCY * 2);
         assert!(!read_state(&fixture).await.uses_secondary_shard);
         assert_eq!(list_repeated_keys(&fixture), [""; 0]);
+    });
+}
+
+#[test]
+fn independent_tails_do_not_activate_the_secondary_shard() {
+    for tail_probability in [0.0, 0.02] {
+        run_sharded_test(async |fixture| {
+            let (latency, profile) = (Duration::ZERO, Some(LatencyProfile::AmazonS3));
+            let config = FaultConfig { latency, profile, tail_probability, ..create_stall() };
+            fixture.shards.iter().for_each(|shard| shard.faults.set_config(config.clone()));
+            commit_batches(&fixture, &fixture.add_source(1), 5000).await;
+            let key = keys::get_secondary_use_key(fixture.log.get_id());
+            assert_eq!(fixture.store.get(&key).await.unwrap(), None, "{tail_probability}");
+        });
+    }
+}
+
+#[test]
+fn lasting_delay_of_the_primary_shard_activates_the_secondary_one() {
+    run_sharded_test(async |fixture| {
+        let source = fixture.add_source(1);
+        commit_batches(&fixture, &source, 40).await;
+        fixture.shards[PRIMARY].faults.set_config(FaultConfig::with_latency(LATENCY * 2));
+        commit_batches(&fixture, &source, 150).await;
+        let latency = commit_batches(&fixture, &source, 2000).await;
+        assert!(latency < LATENCY + CONFIG.entry_interval, "{latency:?}");
     });
 }
 

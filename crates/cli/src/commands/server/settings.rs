@@ -123,9 +123,6 @@ pub struct Settings {
     /// Whether to repeat slow store requests [default: true]
     #[arg(long, value_name = "BOOL", help_heading = "Tuning")]
     pub hedging: Option<bool>,
-    /// Whether to repeat late log entries on a second shard, which a takeover then needs too [default: true]
-    #[arg(long, value_name = "BOOL", help_heading = "Tuning")]
-    pub secondary_shard: Option<bool>,
     /// Whether to move volumes to less loaded servers [default: true]
     #[arg(long, value_name = "BOOL", help_heading = "Tuning")]
     pub rebalancing: Option<bool>,
@@ -275,8 +272,6 @@ impl Settings {
         object_cache.is_peer_fetch_enabled =
             self.peer_fetches.unwrap_or(object_cache.is_peer_fetch_enabled);
         store.is_hedging_enabled = self.hedging.unwrap_or(store.is_hedging_enabled);
-        engine.is_secondary_shard_enabled =
-            self.secondary_shard.unwrap_or(engine.is_secondary_shard_enabled);
         engine.confirmation = self.confirmation.unwrap_or(engine.confirmation);
         if let Some(count) = check_range("confirming-peers", self.confirming_peers, 1..=5)? {
             cluster.confirming_peer_count = count;

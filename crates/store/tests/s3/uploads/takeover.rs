@@ -33,7 +33,6 @@ async fn create_fenced_log(store: &Store) -> LogId {
         index_interval: 1,
         cleanup_interval: Duration::from_secs(60),
         is_compression_enabled: false,
-        is_secondary_shard_enabled: true,
     };
     let log = start_log(create_runtime(), store.clone(), config, 0, Box::new(UnusedSink));
     let log = log.await.unwrap();
