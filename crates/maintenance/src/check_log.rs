@@ -1,7 +1,9 @@
 //! Verification of the log entries that no checkpoint covers yet.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use snapdisk_format::block::VerifiedBlock;
@@ -15,10 +17,13 @@ use snapdisk_log::recovery::{list_entries, read_entry_metadata};
 use snapdisk_log::takeover::read_log_state;
 use snapdisk_model::Problem;
 use snapdisk_records::{ObjectError, read_manifest, read_spill};
+use snapdisk_store::Store;
 
 use crate::Maintainer;
 
 const MAX_CONCURRENT_ENTRIES: usize = 32;
+/// A read of an entry includes its following batches, up to this length.
+const ENTRY_READ_BYTES: u64 = 1 << 20;
 const MAX_SPILL_READ_BLOCK_COUNT: usize = 1024;
 
 type CheckedEntries = BTreeMap<EntryNumber, Result<CheckedEntry, ObjectError>>;
@@ -170,15 +175,22 @@ impl Maintainer {
             key: get_object_key(ObjectId::LogEntry { log, number }),
         })?;
         let metadata = read_entry_metadata(&self.store, log, number, size_bytes, false).await?;
-        let mut problems = Vec::new();
+        // A volume that needs an earlier batch of an object also needs its last one.
+        let mut failed_batches = BTreeMap::new();
+        let mut reader = BatchReader { store: &self.store, window: None };
         for batch in &metadata.batches {
-            if let Err(error) = self.check_batch(batch, verify_data).await {
-                problems.extend(match self.find_dependent_volume(log, batch).await {
-                    Ok(name) => name.map(|name| describe_log_damage(name, &error)),
-                    // The batch's segment may have been collected, so `error` proves no damage.
-                    Err(error) => Some(describe_log_damage(batch.volume.to_string(), &error)),
-                });
+            if let Err(error) = reader.check_batch(batch, verify_data).await {
+                let key = (batch.volume, batch.epoch, batch.layout.object);
+                failed_batches.insert(key, (batch, error));
             }
+        }
+        let mut problems = Vec::new();
+        for (batch, error) in failed_batches.into_values() {
+            problems.extend(match self.find_dependent_volume(log, batch).await {
+                Ok(name) => name.map(|name| describe_log_damage(name, &error)),
+                // The batch's segment may have been collected, so `error` proves no damage.
+                Err(error) => Some(describe_log_damage(batch.volume.to_string(), &error)),
+            });
         }
         let summarize = |batches: &[BatchRecord]| batches.iter().map(BatchSummary::new).collect();
         let index = metadata.index.iter().map(|(number, batches)| (*number, summarize(batches)));
@@ -188,34 +200,6 @@ impl Maintainer {
             index: index.collect(),
             summaries: metadata.summaries,
         })
-    }
-
-    async fn check_batch(&self, batch: &BatchRecord, verify_data: bool) -> Result<(), ObjectError> {
-        let mut blocks: Vec<_> = batch
-            .layout
-            .iterate_blocks()
-            .filter_map(|(index, location)| Some((index, location?)))
-            .collect();
-        match batch.layout.object {
-            _ if verify_data => {}
-            // The last block proves that the segment exists and is complete.
-            ObjectId::Segment(_) => blocks = Vec::from_iter(blocks.pop()),
-            ObjectId::LogEntry { .. } => blocks.clear(),
-        }
-        let (Some(&(_, first)), Some(&(_, last))) = (blocks.first(), blocks.last()) else {
-            return Ok(());
-        };
-        let key = get_object_key(batch.layout.object);
-        let range = u64::from(first.offset)..u64::from(last.offset + last.length);
-        let Some(mut bytes) = self.store.get_range(&key, range).await? else {
-            return Err(ObjectError::Missing { key });
-        };
-        for (index, location) in blocks {
-            let stored = bytes.split_to(bytes.len().min(location.length as usize));
-            VerifiedBlock::verify(&stored, index, location)
-                .map_err(|cause| ObjectError::Corrupt { key: key.clone(), cause })?;
-        }
-        Ok(())
     }
 
     /// Returns the name of the volume of `batch`, unless it no longer needs the batch.
@@ -232,6 +216,70 @@ impl Maintainer {
             && iterate_sources(&manifest, log).any(|source| source.epoch == batch.epoch);
         Ok((is_spilled || is_replayed).then_some(manifest.name))
     }
+}
+
+/// Verifies the batches of one entry, of which a replicated log's can have thousands.
+struct BatchReader<'a> {
+    store: &'a Store,
+    /// The last read of the entry.
+    window: Option<(Range<u64>, Result<Bytes, ObjectError>)>,
+}
+
+impl BatchReader<'_> {
+    async fn check_batch(
+        &mut self,
+        batch: &BatchRecord,
+        verify_data: bool,
+    ) -> Result<(), ObjectError> {
+        let mut blocks: Vec<_> = batch
+            .layout
+            .iterate_blocks()
+            .filter_map(|(index, location)| Some((index, location?)))
+            .collect();
+        match batch.layout.object {
+            _ if verify_data => {}
+            // The last block proves that the segment exists and is complete.
+            ObjectId::Segment(_) => blocks = Vec::from_iter(blocks.pop()),
+            ObjectId::LogEntry { .. } => blocks.clear(),
+        }
+        let (Some(&(_, first)), Some(&(_, last))) = (blocks.first(), blocks.last()) else {
+            return Ok(());
+        };
+        let key = get_object_key(batch.layout.object);
+        let range = u64::from(first.offset)..u64::from(last.offset + last.length);
+        let mut bytes = match batch.layout.object {
+            ObjectId::Segment(_) => read_range(self.store, &key, range).await?,
+            ObjectId::LogEntry { .. } => self.read_entry_range(&key, range).await?,
+        };
+        for (index, location) in blocks {
+            let stored = bytes.split_to(bytes.len().min(location.length as usize));
+            VerifiedBlock::verify(&stored, index, location)
+                .map_err(|cause| ObjectError::Corrupt { key: key.clone(), cause })?;
+        }
+        Ok(())
+    }
+
+    /// The result starts at `range`, and may be longer.
+    async fn read_entry_range(
+        &mut self,
+        key: &str,
+        range: Range<u64>,
+    ) -> Result<Bytes, ObjectError> {
+        self.window.take_if(|(window, _)| range.start < window.start || window.end < range.end);
+        let (window, result) = match &mut self.window {
+            Some(window) => window,
+            window @ None => {
+                let range = range.start..range.end.max(range.start + ENTRY_READ_BYTES);
+                window.insert((range.clone(), read_range(self.store, key, range).await))
+            }
+        };
+        let bytes = result.clone()?;
+        Ok(bytes.slice(bytes.len().min((range.start - window.start) as usize)..))
+    }
+}
+
+async fn read_range(store: &Store, key: &str, range: Range<u64>) -> Result<Bytes, ObjectError> {
+    store.get_range(key, range).await?.ok_or_else(|| ObjectError::Missing { key: key.to_owned() })
 }
 
 fn describe_log_damage(volume: String, error: &ObjectError) -> Problem {

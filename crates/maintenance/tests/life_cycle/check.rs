@@ -4,6 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_catalog::CreationConfig;
+use snapdisk_format::block::ObjectBuilder;
+use snapdisk_format::keys::get_object_key;
+use snapdisk_format::log::EntryMetadata;
+use snapdisk_format::{BLOCK_SIZE, BlockIndex, EntryNumber, ObjectId};
 use snapdisk_maintenance::{CompactionConfig, Maintainer, Target};
 use snapdisk_sim_runtime::Simulation;
 use snapdisk_store::{PutCondition, StoreBackend};
@@ -93,6 +97,49 @@ fn a_lost_log_entry_is_named() {
         assert!(host.maintainer.check_log(log, &volumes, true).await[0].message.contains(&key));
         fixture.memory.delete(std::slice::from_ref(&key)).await.unwrap();
         assert!(host.maintainer.check_log(log, &volumes, false).await[0].message.contains(&key));
+    });
+}
+
+#[test]
+fn entry_with_many_batches_is_checked_in_few_round_trips() {
+    const BATCH_COUNT: u64 = 1000;
+    Simulation::run(1, async |simulation| {
+        let Fixture { host, memory, .. } = &Fixture::start(&simulation).await;
+        let volume = host.create_volume("a").await.id;
+        let session = host.open_session("a").await;
+        write_block(&session, 0, 1).await;
+        session.flush().await.unwrap();
+        host.engine.shut_down().await.unwrap();
+        let log = host.check_volume("a", true).await.logs.pop_first().unwrap();
+        let object = ObjectId::LogEntry { log, number: EntryNumber(0) };
+        let key = get_object_key(object);
+        let original = memory.get(&key, None).await.unwrap().bytes;
+        let mut metadata = EntryMetadata::decode_suffix(&key, &original).unwrap();
+        let (first_batch, mut builder) =
+            (metadata.batches.remove(0), ObjectBuilder::new(object, 0, false));
+        for index in 0..BATCH_COUNT {
+            let mut batch = first_batch.clone();
+            let location = builder.append_block(BlockIndex(0), &[1; BLOCK_SIZE]);
+            batch.layout.offset = location.offset;
+            batch.layout.extents[0].block_lengths = vec![location.length as u16];
+            batch.previous_sequence.0 += index;
+            batch.last_sequence.0 += index;
+            metadata.batches.push(batch);
+        }
+        let intact = metadata.finish_entry(builder).to_vec();
+        let get_offset = |index: usize| metadata.batches[index].layout.offset as usize;
+        for (corrupt_range, problem_count) in
+            [(0..0, 0), (get_offset(700)..get_offset(701), 1), (get_offset(0)..get_offset(999), 1)]
+        {
+            let mut bytes = intact.clone();
+            bytes[corrupt_range].fill(0);
+            memory.put(&key, bytes.into(), PutCondition::Always).await.unwrap();
+            let start = host.runtime.now();
+            let problems = host.maintainer.check_log(log, &[volume].into(), true).await;
+            let duration = host.runtime.now() - start;
+            assert!(duration < LATENCY * 30, "{BATCH_COUNT} batches took {duration:?}");
+            assert_eq!(problems.len(), problem_count, "{problems:?}");
+        }
     });
 }
 
