@@ -14,7 +14,7 @@ hedged, timed out together and were sent again. The scheduler lowers its limits 
    its body again, and would postpone the timeout that detects an outage.
 3. **A window for each shard, priority and direction** limits the bytes in flight to those that take 1 s.
 
-Lease renewals and commits have neither. Whether an attempt counts as slow for the scheduler still depends on its whole duration.
+Lease renewals have neither. Whether an attempt counts as slow for the scheduler still depends on its whole duration.
 
 ## Options for the window
 
@@ -61,10 +61,17 @@ On a link without a limit, three servers shared two cores, at a load average of 
 
 The noise of the sequential runs would hide a loss of 10%. A process's first burst of over 20 MiB can take one more round trip.
 
+## Log entries
+
+At first, log entries were exempt too, and large ones still congested a slow link. When 60 volumes each flushed after every 512 KiB at 100 Mbit/s, 120 MiB took 41 s.
+Both copies of those entries need 20 s. The link carried 502 MiB, and another volume's commit took up to 14 s.
+
+Entries of at least 256 KiB now have a window of their own, and the same timeouts. A timeout from the last progress would not suffice alone, since a socket's buffer takes a whole entry at once.
+On a fast link, that window holds what the link carries in 1 s, which exceeds the entries in flight. `large_commits_do_not_congest_a_slow_link` is the test.
+
 ## Not fixed
 
-Log entries are exempt, and large ones still congest a slow link. When 60 volumes each flushed after every 512 KiB at 100 Mbit/s, 120 MiB took 41 s.
-Both copies of those entries need 20 s. The link carried 502 MiB, and another volume's commit took up to 14 s.
+A log acknowledges in order, so a small commit still waits for the time that the link needs for all earlier entries.
 
 A window knows nothing before its first transfer ends, and a bulk write starts with segments of 2 MiB. At 25 Mbit/s in virtual time, nine of them overflowed the link's queue once:
 a commit took 4 s, and two attempts of a lease renewal timed out. No server was fenced. At 50 Mbit/s, the longest commit took 0.9 s.

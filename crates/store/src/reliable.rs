@@ -47,7 +47,7 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 const MAX_THROTTLED_BACKOFF: Duration = Duration::from_secs(2);
 /// All later commits of a log wait for its oldest entry, so that is retried sooner when throttled.
 const MAX_THROTTLED_COMMIT_BACKOFF: Duration = Duration::from_millis(80);
-/// The timeout of a request grows with its size at this rate. Except for a lease or a commit, it
+/// The timeout of a request grows with its size at this rate. Except for a lease, it
 /// counts from the last step of the body's [`TransferProgress`].
 const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
 /// An attempt that takes this fraction of its timeout is a sign of congestion. With the defaults,

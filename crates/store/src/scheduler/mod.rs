@@ -153,7 +153,7 @@ impl ShardScheduler {
         size_bytes: u64,
     ) -> Option<TransferPermit<'_>> {
         let has_body = matches!(operation, Operation::Get | Operation::Put);
-        if !has_body || priority <= Priority::Commit || size_bytes < MIN_BULK_BYTES {
+        if !has_body || priority == Priority::Lease || size_bytes < MIN_BULK_BYTES {
             return None;
         }
         let window = &self.windows[priority as usize][usize::from(operation == Operation::Put)];

@@ -207,9 +207,8 @@ fn upload_that_only_trickles_times_out() {
     });
 }
 
-/// An open bug. The link needs 5 s for these entries, and each has a timeout of 4 s.
+/// The link needs 5 s for these entries, and each has a timeout of 4 s.
 #[test]
-#[should_panic(expected = "the log entries timed out and were sent again")]
 fn large_commits_do_not_congest_a_slow_link() {
     const ENTRY_COUNT: u64 = 30;
     run_with_faults(1, create_link(100), async |Fixture { counters, store, .. }| {
