@@ -57,7 +57,7 @@ Each shard has its own clock, so an entry on the secondary shard is compared wit
 
 **What remains.** The limit is the lease plus 2 s, and at most 30 s. The loss still needs those three objects and a stopped clock, and now also one of these:
 
-- The store sends no `Date`, or its clock is set back by about the length of the pause.
+- The store sends no `Date`, or its clock is set back by about the length of the pause. `log_without_its_last_entry_is_fenced_although_the_stores_clock_is_set_back` is expected to fail.
 - The takeover is faster than that limit, since it does not wait for 60 s. That needs a late duplicate in place of the lost state, or the loss of only a replicated log's state. With the default lease, the latter takes 4.6 s, unless a firewall has also faked an exit.
 
 ## Tests

@@ -178,15 +178,40 @@ fn last_entry_with_the_length_of_a_seal_is_restored_from_its_copy() {
     });
 }
 
+async fn lose_last_entry(cluster: &Cluster) {
+    let key = list_entries(cluster, get_volume_log(cluster).await).pop().unwrap().key;
+    cluster.store.delete(&[get_copy_key(&key), key]).await.unwrap();
+}
+
 /// No object then shows the log's next number, so only the store's `Date` reveals the pause.
 #[test]
 fn replaced_owner_commits_nothing_after_the_loss_of_its_last_entry_and_its_copy() {
     run_cluster(3, async |cluster| {
         let client = connect_write_through(cluster).await;
         commit_and_trim(cluster, &client).await;
-        let key = list_entries(cluster, get_volume_log(cluster).await).pop().unwrap().key;
-        cluster.store.delete(&[get_copy_key(&key), key]).await.unwrap();
+        lose_last_entry(cluster).await;
         replace_owner(cluster).await;
+        expect_no_success(cluster, client.write(0, create_block(4))).await;
+    });
+}
+
+/// A limit of the fault model: nothing then reveals the pause.
+#[test]
+#[should_panic(expected = "the replaced owner acknowledged a flush")]
+fn log_without_its_last_entry_is_fenced_although_the_stores_clock_is_set_back() {
+    run_cluster(0, async |cluster| {
+        let store_host = cluster.simulation.start_process("store", 0);
+        cluster.runtime = store_host.get_runtime();
+        for index in 0..3 {
+            let node = cluster.start_node(index).await;
+            cluster.nodes.push(node);
+        }
+        let client = connect_write_through(cluster).await;
+        commit_and_trim(cluster, &client).await;
+        lose_last_entry(cluster).await;
+        let paused_at = cluster.runtime.now();
+        replace_owner(cluster).await;
+        store_host.set_wall_clock_error(-((cluster.runtime.now() - paused_at).as_secs() as i64));
         expect_no_success(cluster, client.write(0, create_block(4))).await;
     });
 }
