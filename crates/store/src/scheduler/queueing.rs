@@ -35,11 +35,14 @@ pub(super) struct QueueingDetector {
 }
 
 /// Consecutive delayed requests.
+#[derive(Default)]
 struct DelayedRun {
     start: Instant,
     count: u32,
     /// The sum of their latencies above the base.
     total_delay: Duration,
+    /// One was sent after the first had completed. A single stall delays only the requests in flight.
+    is_persistent: bool,
 }
 
 impl QueueingDetector {
@@ -68,11 +71,12 @@ impl QueueingDetector {
             self.delayed_run = None;
             return Delay::None;
         };
-        let new_run = DelayedRun { start: now, count: 0, total_delay: Duration::ZERO };
+        let new_run = DelayedRun { start: now, ..DelayedRun::default() };
         let run = self.delayed_run.get_or_insert(new_run);
         (run.count, run.total_delay) = (run.count + 1, run.total_delay + (latency - base_latency));
+        run.is_persistent |= now - run.start >= latency;
         let lasting_duration = run.total_delay / run.count * LASTING_DELAY_FACTOR;
-        if run.count < MIN_DELAYED_COUNT {
+        if run.count < MIN_DELAYED_COUNT || !run.is_persistent {
             Delay::None
         } else if now - run.start <= lasting_duration || run.count < 2 * MIN_DELAYED_COUNT {
             Delay::Queue
@@ -100,7 +104,7 @@ mod tests {
         };
         assert_eq!(count_delays(&[10, 80, 90, 100, 110, 120, 130, 900].repeat(100)), [0, 0]);
         assert_eq!(count_delays(&[50; 32]), [0, 0]);
-        assert_eq!(count_delays(&[120; 100]), [95, 0]);
+        assert_eq!(count_delays(&[120; 100]), [88, 0]);
         assert_eq!(count_delays(&[120; 100]), [69, 31]);
     }
 }

@@ -104,6 +104,45 @@ fn background_reads_yield_to_a_client_under_a_request_limit() {
     });
 }
 
+#[test]
+fn short_stalls_after_an_outage_do_not_limit_reads() {
+    let config = FaultConfig::with_latency(LATENCY);
+    run_with_faults(1, config.clone(), async |Fixture { runtime, faults, counters, store }| {
+        let key = get_entry_key(1, 0);
+        store.create_immutable(&key, Bytes::from(vec![1; 4096])).await.unwrap();
+        let read_blocks = async |_| loop {
+            store.get_range(&key, 0..4096).await.unwrap();
+        };
+        // Each stall delays all requests in flight, and none that follows their responses.
+        let count_reads_beside_stalls = async || {
+            let earlier_bytes = counters.get_counts(Operation::Get).byte_count;
+            for _ in 0..10 {
+                faults.set_config(FaultConfig::with_latency(LATENCY + SECOND / 10));
+                runtime.sleep(LATENCY).await;
+                faults.set_config(config.clone());
+                runtime.sleep(SECOND * 3 / 2).await;
+            }
+            (counters.get_counts(Operation::Get).byte_count - earlier_bytes) / 4096
+        };
+        let measure = async {
+            runtime.sleep(SECOND).await;
+            let baseline_count = count_reads_beside_stalls().await;
+            faults.set_config(FaultConfig { is_unavailable: true, ..config.clone() });
+            runtime.sleep(2 * SECOND).await;
+            faults.set_config(config.clone());
+            runtime.sleep(5 * SECOND).await;
+            (baseline_count, count_reads_beside_stalls().await)
+        };
+        let (baseline_count, read_count) = tokio::select! {
+            biased;
+            counts = measure => counts,
+            _ = join_all((0..32).map(read_blocks)) => unreachable!(),
+        };
+        println!("{baseline_count} reads before the outage, and {read_count} after it");
+        assert!(read_count > baseline_count * 9 / 10, "{read_count} of {baseline_count} reads");
+    });
+}
+
 /// The readers write no log to this shard, so only the latency of their reads shows its queue.
 #[test]
 fn backlog_of_other_servers_reads_yields_to_commits_after_an_outage() {
