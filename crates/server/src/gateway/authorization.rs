@@ -59,15 +59,21 @@ pub(super) async fn authorize_call(
     }
 }
 
-/// A relocation moves the volume. The other calls have an effect only with the current attachment anyway.
+/// A relocation moves the volume, so it needs an attachment that the gateway can still open, or the
+/// access of an incoming gateway. The other calls have an effect only with the current attachment anyway.
 pub(super) async fn is_relocation_allowed(
     node: &Node,
     grant: &Grant,
     export: Export,
 ) -> Result<bool, ApiError> {
     let Export::Volume { volume, attachment } = export else { return Ok(true) };
-    Ok(grant.authorize_cluster(Access::Write).is_ok()
-        || read_manifest(&node.store, volume).await?.find_attachment(attachment).is_some())
+    match authorize_volume_id(node, grant, Access::Write, volume).await {
+        Err(error) if error.code == ErrorCode::PermissionDenied => {}
+        result => return result.map(|()| true),
+    }
+    let manifest = read_manifest(&node.store, volume).await?;
+    Ok(manifest.find_attachment(attachment).is_some()
+        || manifest.find_expired_attachment(attachment).is_some())
 }
 
 pub(super) async fn authorize_volume_id(

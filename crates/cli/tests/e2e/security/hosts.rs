@@ -4,9 +4,10 @@ use std::fs;
 use std::time::Duration;
 
 use serde::de::{DeserializeOwned, IgnoredAny};
+use snapdisk_format::AttachmentId;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_nbd::Client;
-use snapdisk_protocol::gateway::{Call, Export, Refusal};
+use snapdisk_protocol::gateway::{AttachRequest, Call, Export, Refusal, Resolved};
 use snapdisk_protocol::{Service, call_service, dial_server};
 use snapdisk_runtime::Network;
 use snapdisk_runtime::system::{SystemNetwork, create_runtime};
@@ -122,6 +123,42 @@ async fn attach_only_grant_cannot_use_the_attachment_of_another_host() {
     let result = call_as_host::<IgnoredAny>(&cluster, owner_index, relocate).await;
     assert!(matches!(result, Err(Refusal::AttachmentEnded)), "{result:?}");
     run_qemu_io(&uri, &["write -P 4 0 1M"]).await.expect_success();
+}
+
+/// A refusal would make a resumed gateway discard its retained writes.
+#[tokio::test]
+async fn attach_only_grant_relocates_the_volume_of_its_expired_attachment() {
+    let cluster = start_cluster().await;
+    install_credential(&cluster, "host", "issue host --attach-only").await;
+    cluster.run_cli("settings set --attachment-timeout 1s").await.expect_success();
+    let resolve = Call::Resolve { target: "team-1".into() };
+    let Resolved { volume, token, .. } = call_as_host(&cluster, 0, resolve).await.unwrap();
+    let attachment = AttachmentId(1);
+    let attach = Call::Attach(AttachRequest {
+        volume,
+        token,
+        attachment,
+        holder: "host".into(),
+        endpoint: None,
+        is_forced: false,
+        dead_attachments: Vec::new(),
+        supports_single_writer: true,
+        last_attachment: None,
+        is_incoming: false,
+    });
+    call_as_host::<IgnoredAny>(&cluster, 0, attach).await.unwrap();
+    wait_until("the attachment expires", async || {
+        cluster.run_cli_json("volume show team-1").await["attachment"].is_null()
+    })
+    .await;
+
+    let export = Export::Volume { volume, attachment };
+    for server_index in [0, 1] {
+        let owner: Incarnation = call_as_host(&cluster, 0, Call::Locate(export)).await.unwrap();
+        let relocate = Call::Relocate { export, unreachable: owner.log };
+        let next: Incarnation = call_as_host(&cluster, server_index, relocate).await.unwrap();
+        assert_eq!(next.name, format!("server-{server_index}"));
+    }
 }
 
 #[tokio::test]
