@@ -10,7 +10,7 @@ use snapdisk_server::Server;
 use crate::gateway::handover::Host;
 use crate::harness::*;
 
-async fn get_io_counts(cluster: &Cluster) -> CumulativeIo {
+pub async fn get_io_counts(cluster: &Cluster) -> CumulativeIo {
     let list = async |server: Server| {
         let (page, filter) = (PageRequest::default(), VolumeFilter::default());
         server.usage.list_usage(&page, &filter, |_| true).await

@@ -262,7 +262,7 @@ impl Session {
     async fn start_flush(&self) -> Result<(WriteSequence, bool), VolumeError> {
         let flush = |state: &mut State| {
             // A release stores the counts before it completes the flushes in flight.
-            if !self.kind.is_gateway() || state.get_reported_flush_count().is_none() {
+            if !self.kind.is_gateway() || state.accept_gateway_flush() {
                 self.volume.record_io(IoTotals { flush_count: 1, ..IoTotals::default() });
             }
             Ok((state.flush_applied_writes(), state.has_open_batch()))

@@ -14,6 +14,7 @@ use snapdisk_emulator::FaultConfig;
 use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord};
 use snapdisk_format::envelope::{Record, get_frame_version};
 use snapdisk_format::{FORMAT_VERSION, MIN_ACTIVE_FORMAT_VERSION, keys};
+use snapdisk_nbd::Client;
 use snapdisk_runtime::{Listener, Runtime};
 use snapdisk_server::{Server, ServerConfig};
 use snapdisk_store::{PutCondition, Store, StoreBackend, StoreConfig};
@@ -318,6 +319,34 @@ async fn attach_volume(cluster: &Cluster, name: &str) -> NbdGateway {
     config.is_forced = true;
     let network = cluster.network.get_host_network("gateway");
     NbdGateway::attach(cluster.runtime.clone(), network, config).await.unwrap()
+}
+
+#[test]
+fn flushes_from_before_the_activation_count_once() {
+    run_configured_cluster(0, configure_server, async |cluster| {
+        let old_server = start_old_server(cluster).await;
+        add_node(cluster, 0).await;
+        create_volume(cluster, "work").await;
+        let gateway = attach_volume(cluster, "work").await;
+        let (served, listener) = (gateway.clone(), cluster.network.listen("gateway", "gateway"));
+        let _task = cluster.runtime.spawn(async move { served.serve(&*listener).await });
+        let network = cluster.network.get_host_network("gateway");
+        let connection = network.connect("gateway").await.unwrap();
+        let client = Client::connect(&cluster.runtime, connection, "work").await.unwrap();
+        let commit_blocks = async || {
+            for value in 1..=20 {
+                client.write(0, create_block(value)).await.unwrap();
+                client.flush().await.unwrap();
+            }
+        };
+        commit_blocks().await;
+        stop_old_server(cluster, old_server).await;
+        cluster.sleep(30.0).await;
+        assert_eq!(get_status(cluster).await.format_version, FORMAT_VERSION);
+        commit_blocks().await;
+        gateway.detach().await.unwrap();
+        assert_eq!(crate::reports::get_io_counts(cluster).await.flush_count, 40);
+    });
 }
 
 #[test]

@@ -36,6 +36,8 @@ pub(super) struct Users {
     last_gateway_contact: Option<Instant>,
     /// The last count of its clients' flushes that the current attachment's gateway has reported.
     reported_flush_count: Option<u64>,
+    /// The current attachment has started in this epoch, and none of its gateway's own flushes has counted.
+    is_flush_count_zero: bool,
     epoch_start: Instant,
     /// The last write of a gateway in this epoch. Those of a pending replay are older, and do not count.
     last_gateway_write: Option<Instant>,
@@ -92,7 +94,7 @@ impl Users {
         self.host_probe = None;
         self.last_gateway_contact = None;
         self.gateway_size_bytes = 0;
-        self.reported_flush_count = None;
+        (self.reported_flush_count, self.is_flush_count_zero) = (None, true);
         self.attachment_change = Some((now, self.incoming_count));
     }
 
@@ -144,9 +146,17 @@ impl State {
         self.users.reported_flush_count
     }
 
+    /// Returns whether a gateway's own flush counts, which it does until that gateway's first report.
+    pub fn accept_gateway_flush(&mut self) -> bool {
+        self.users.is_flush_count_zero = false;
+        self.users.reported_flush_count.is_none()
+    }
+
     /// Returns the flushes since the previous report. The first report of a resumed gateway is zero.
     pub fn replace_reported_flush_count(&mut self, count: u64) -> u64 {
-        count.saturating_sub(self.users.reported_flush_count.replace(count).unwrap_or(0))
+        let initial_count = if self.users.is_flush_count_zero { 0 } else { count };
+        count
+            .saturating_sub(self.users.reported_flush_count.replace(count).unwrap_or(initial_count))
     }
 
     pub fn get_incoming_count(&self) -> usize {
