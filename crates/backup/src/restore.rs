@@ -34,6 +34,7 @@ pub async fn restore_backup<F: Future<Output = Result<Vec<String>, ApiError>>>(
     context: &Context,
     distributor: &dyn TaskDistributor,
     request: RestoreBackupRequest,
+    revoked_names: &BTreeSet<String>,
     apply_settings: impl FnOnce(RestoredSettings) -> F,
     report_progress: ReportProgress<'_>,
 ) -> Result<RestoreBackupReport, ApiError> {
@@ -67,6 +68,7 @@ pub async fn restore_backup<F: Future<Output = Result<Vec<String>, ApiError>>>(
         restored_ids: BTreeMap::new(),
     };
     let pending = restorer.find_pending_volumes().await?;
+    crate::tenants::check_tenant_identities(context, &selection, &pending, revoked_names).await?;
     if is_other_cluster {
         let reading = read_settings(context, &location, &selection, &pending, names.is_empty());
         let settings = location.run_until_outage(reading).await?;
@@ -126,7 +128,7 @@ async fn read_settings(
     // Another retention could expire the snapshots of the volumes that the cluster already has.
     let is_whole_cluster =
         has_all_names && scope.selection.is_none() && !has_user_volume(context).await?;
-    let tenants = pending.iter().filter_map(|id| selection.entries[id].tenant.clone()).collect();
+    let tenants = crate::tenants::list_tenant_names(selection, pending);
     Ok(RestoredSettings { settings, is_whole_cluster, is_retention_unknown, tenants })
 }
 

@@ -3,7 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use snapdisk_api::{CatalogError, Problem, RequestId};
+use snapdisk_api::{
+    ApiError, CatalogError, ErrorCode, Problem, RequestId, format_tenant_revocation,
+    list_tenant_revocations,
+};
 use snapdisk_catalog::tenants::{
     QuotaChange, create_deletion_marker, create_tenant, list_deletion_markers,
 };
@@ -70,6 +73,43 @@ pub(crate) async fn read_tenants(
     Ok(Tenants { quotas, deletions })
 }
 
+/// Fails if the tenant of a `pending` volume has been deleted since the backup, as `revoked_names`
+/// shows, and another one has taken its name.
+pub(crate) async fn check_tenant_identities(
+    context: &Context,
+    selection: &Selection,
+    pending: &BTreeSet<VolumeId>,
+    revoked_names: &BTreeSet<String>,
+) -> Result<(), ApiError> {
+    let backup_start = selection.backup.started_at_unix_seconds;
+    let new_names = revoked_names - &selection.index.settings.revoked_credentials;
+    for name in list_tenant_names(selection, pending) {
+        let revocation = list_tenant_revocations(&new_names, &name).into_iter().max();
+        if let Some(time) = revocation.filter(|time| time / 1000 >= backup_start)
+            && let Some(record) =
+                read_record::<TenantRecord>(&context.store, &get_tenant_key(&name)).await?
+            && !record.is_deleted
+            && record.created_at_unix_seconds >= backup_start
+        {
+            let message = format!(
+                "tenant {name} has been deleted and created again since the backup, and the new \
+                 one's credentials would cover the restored volumes; if both are the same customer, \
+                 run `snapdisk settings set --reinstate {}`, and restore again",
+                format_tenant_revocation(&name, time)
+            );
+            return Err(ApiError::new(ErrorCode::FailedPrecondition, message));
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn list_tenant_names(
+    selection: &Selection,
+    volumes: &BTreeSet<VolumeId>,
+) -> BTreeSet<String> {
+    volumes.iter().filter_map(|id| selection.entries[id].tenant.clone()).collect()
+}
+
 /// Makes a later creation of one of the backup's deleted tenants revoke that tenant's credentials.
 pub(crate) async fn mark_deleted_tenants(
     context: &Context,
@@ -93,10 +133,7 @@ pub(crate) async fn create_missing_tenants(
     pending: &BTreeSet<VolumeId>,
     has_all_tenants: bool,
 ) -> Result<(), CatalogError> {
-    let mut names = BTreeSet::new();
-    for id in pending {
-        names.extend(selection.entries[id].tenant.clone());
-    }
+    let mut names = list_tenant_names(selection, pending);
     if has_all_tenants {
         names.extend(selection.index.tenants.keys().cloned());
     }
@@ -109,7 +146,12 @@ pub(crate) async fn create_missing_tenants(
         let (max_volume_count, max_size_bytes) =
             selection.index.tenants.get(&name).copied().unwrap_or_default();
         let quota = QuotaChange { max_volume_count, max_size_bytes };
-        match create_tenant(runtime, store, RequestId(runtime.random_u64()), &name, quota).await {
+        // So `check_tenant_identities` tells this tenant from one that has reused the name.
+        let created_at = selection.backup.started_at_unix_seconds.saturating_sub(1);
+        let (request_id, prepare_reuse) = (RequestId(runtime.random_u64()), || async { Ok(()) });
+        match create_tenant(runtime, store, request_id, &name, quota, created_at, prepare_reuse)
+            .await
+        {
             Ok(_) | Err(CatalogError::AlreadyExists(_)) => Ok(()),
             Err(error) => Err(error),
         }

@@ -198,7 +198,17 @@ impl BackupService {
         report_progress: ReportProgress<'_>,
     ) -> Result<RestoreBackupReport, ApiError> {
         let apply = |settings| self.apply_restored_settings(settings);
-        snapdisk_backup::restore_backup(&self.context, self, request, apply, report_progress).await
+        let settings = self.cluster.settings.get_settings().await?;
+        let revoked_names = &settings.revoked_credentials.into_iter().collect();
+        snapdisk_backup::restore_backup(
+            &self.context,
+            self,
+            request,
+            revoked_names,
+            apply,
+            report_progress,
+        )
+        .await
     }
 
     pub async fn prune_backups(

@@ -54,8 +54,16 @@ impl TenantOperations {
             Box::pin(revocation).await.map_err(ApiError::into_catalog_error)
         };
         Box::pin(self.revoke_marked_credentials(&name)).await?;
-        let state =
-            tenants::create_tenant_with(runtime, store, request_id, &name, quota, revoke).await?;
+        let state = tenants::create_tenant(
+            runtime,
+            store,
+            request_id,
+            &name,
+            quota,
+            unix_milliseconds / 1000,
+            revoke,
+        )
+        .await?;
         Box::pin(self.wait_for_revocations(&name)).await?;
         Ok(describe_tenant(&name, &state))
     }

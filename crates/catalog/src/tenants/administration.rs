@@ -63,27 +63,17 @@ async fn compute_state(runtime: &Runtime, store: &Store, record: &TenantRecord) 
 }
 
 /// Also replaces a lost or corrupt record, with a count of the tenant's existing volumes.
-pub async fn create_tenant(
+/// If `name` is that of a deleted tenant, `prepare_reuse` succeeds first.
+pub async fn create_tenant<F: Future<Output = Result<(), CatalogError>>>(
     runtime: &Runtime,
     store: &Store,
     request_id: RequestId,
     name: &str,
     quota: QuotaChange,
-) -> Result<TenantState, CatalogError> {
-    create_tenant_with(runtime, store, request_id, name, quota, || async { Ok(()) }).await
-}
-
-/// Like [`create_tenant`]. If `name` is that of a deleted tenant, `prepare_reuse` succeeds first.
-pub async fn create_tenant_with<F: Future<Output = Result<(), CatalogError>>>(
-    runtime: &Runtime,
-    store: &Store,
-    request_id: RequestId,
-    name: &str,
-    quota: QuotaChange,
+    created_at_unix_seconds: u64,
     prepare_reuse: impl Fn() -> F,
 ) -> Result<TenantState, CatalogError> {
     validate_name("tenant", name)?;
-    let created_at_unix_seconds = runtime.get_unix_time().as_secs();
     let mut created = TenantRecord { created_at_unix_seconds, ..TenantRecord::default() };
     quota.apply(&mut created);
     if let Some(damage) = find_record_damage::<TenantRecord>(store, &get_tenant_key(name)).await? {

@@ -16,8 +16,7 @@ mod request;
 mod transaction;
 
 pub use administration::{
-    QuotaChange, TenantState, create_tenant, create_tenant_with, delete_tenant, read_tenant_state,
-    update_tenant,
+    QuotaChange, TenantState, create_tenant, delete_tenant, read_tenant_state, update_tenant,
 };
 pub use deletion_markers::{create_deletion_marker, list_deletion_markers};
 pub use ledger::{QuotaLedger, QuotaRouter};

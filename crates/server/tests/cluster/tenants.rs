@@ -510,6 +510,50 @@ fn restore_into_a_tenant_that_precedes_its_revocation_is_refused() {
 }
 
 #[test]
+fn restore_into_a_tenant_that_has_reused_the_name_is_refused() {
+    for is_name_reused in [false, true] {
+        run_cluster(1, async |cluster| {
+            cluster.create_tenant(0, 0).await;
+            for name in ["a", "b"] {
+                cluster.expect_change(name, Change::Create(MIB)).await;
+            }
+            cluster.back_up_all().await;
+            for name in ["a", "b"] {
+                cluster.expect_change(name, Change::Delete).await;
+            }
+            let delete = async |it: Server| it.tenants.delete_tenant(RequestId(1), "acme").await;
+            cluster.nodes[0].call(delete).await.unwrap();
+            // A cluster with credentials adds this entry by itself.
+            let time = cluster.runtime.get_unix_time().as_millis() as u64;
+            let entry = format_tenant_revocation("acme", time);
+            revoke_credential(cluster, &entry).await;
+            if is_name_reused {
+                cluster.create_tenant(0, 0).await;
+                let error = cluster.request_restore(Default::default()).await.unwrap_err();
+                assert_eq!(error.code, ErrorCode::FailedPrecondition);
+                assert!(error.message.contains(&entry), "{error}");
+                assert_eq!(cluster.show_tenant().await.volume_count, 0);
+                let request = UpdateSettingsRequest {
+                    reinstate_credentials: vec![entry],
+                    ..Default::default()
+                };
+                let update = async |it: Server| it.update_settings(RequestId(2), request).await;
+                cluster.nodes[0].call(update).await.unwrap();
+            }
+            // The second restore finds the tenant that the first has created.
+            for name in ["a", "b"] {
+                let request =
+                    RestoreBackupRequest { volumes: vec![name.into()], ..Default::default() };
+                assert_eq!(
+                    cluster.request_restore(request).await.unwrap().restored_volume_count,
+                    1
+                );
+            }
+        });
+    }
+}
+
+#[test]
 fn restored_clusters_keep_the_time_of_a_tenants_deletion() {
     run_cluster(1, async |cluster| {
         cluster.create_tenant(0, 0).await;
