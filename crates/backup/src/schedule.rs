@@ -10,7 +10,9 @@ use snapdisk_api::{
 };
 use snapdisk_format::Feature;
 use snapdisk_format::request::get_archive_prefix;
-use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_record, swap_record};
+use snapdisk_records::{
+    ObjectError, RequestArchive, SwapOutcome, Versioned, read_record, swap_record,
+};
 
 use crate::dispatch::TaskDistributor;
 use crate::location::{Access, wait_for_outage};
@@ -113,6 +115,11 @@ impl Context {
     async fn poll_schedule(&self, is_first_poll: bool) -> Result<bool, ApiError> {
         let record =
             self.read_schedule(is_first_poll).await?.map(|it| it.value).unwrap_or_default();
+        if is_first_poll && record.request_id != 0 {
+            // A release of format version 4 archives no request, so nothing would prove a loss.
+            let archive = RequestArchive { store: &self.store, scope: REQUEST_SCOPE };
+            archive.archive_request(record.request_id).await?;
+        }
         let is_due = record.is_due(self.get_unix_seconds()) && self.host.is_serving();
         if let Some(location) = record.get_location().filter(|_| is_due) {
             self.locations.open_location(location, Access::Write).await?;

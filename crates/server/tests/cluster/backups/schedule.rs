@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use snapdisk_api::{ApiError, BackupSchedule, RequestId};
 use snapdisk_emulator::FaultyStore;
+use snapdisk_format::request::get_archive_prefix;
 
 use super::*;
 
@@ -141,5 +142,27 @@ fn lost_schedule_is_an_error_and_keeps_its_alert_until_it_is_set_again() {
         assert_eq!(cluster.nodes[0].call(get).await.unwrap_err().code, ErrorCode::DataLoss);
         set_keep(cluster, 2, Some(2)).await.unwrap();
         assert!(cluster.nodes[0].call(get).await.is_ok());
+    });
+}
+
+#[test]
+fn lost_schedule_of_format_version_4_is_an_error() {
+    run_cluster(1, async |cluster| {
+        set_keep(cluster, 1, Some(1)).await.unwrap();
+        // That version has the same record, and no archive.
+        let archived = cluster.objects.list_objects(&get_archive_prefix("~backup-schedule"));
+        assert_eq!(archived.len(), 1);
+        cluster.objects.delete(&[archived[0].key.clone()]).await.unwrap();
+        cluster.kill_node(0);
+        cluster.nodes[0] = cluster.start_node(0).await;
+        cluster.sleep(70.0).await;
+        let key = "cluster/backup-schedule";
+        cluster.objects.delete(&[key.to_owned()]).await.unwrap();
+        for _ in 0..2 {
+            let get = async |server: Server| server.backups.context.get_schedule().await;
+            assert_eq!(cluster.nodes[0].call(get).await.unwrap_err().code, ErrorCode::DataLoss);
+            cluster.kill_node(0);
+            cluster.nodes[0] = cluster.start_node(0).await;
+        }
     });
 }
