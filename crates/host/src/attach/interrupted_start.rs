@@ -1,5 +1,7 @@
 //! Ends the attachments that a crash or a timeout has abandoned between their request and their first client.
 
+use std::fs::File;
+use std::path::Path;
 use std::time::Duration;
 
 use snapdisk_attach::{GatewayError, NbdGateway, ResumeState, StartMode};
@@ -17,6 +19,8 @@ use crate::supervisor::Supervisor;
 
 /// The time in which the owner is expected to commit a request that the dead process has sent.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
+/// An empty file, for its modification time.
+const FIRST_CHECK_FILE_NAME: &str = "first-check";
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Ends those of `options.target`. It affects no other attachment, and creates nothing. A start that the
@@ -25,8 +29,9 @@ pub(crate) async fn end_interrupted_starts(
     options: &AttachOptions,
     supervisor: &dyn Supervisor,
 ) -> Result<()> {
-    let deadline = Instant::now() + COMMIT_TIMEOUT;
-    for (attachment, directory) in lock_interrupted_starts(options)? {
+    let starts = lock_interrupted_starts(options)?.into_iter();
+    let starts: Vec<_> = starts.map(|it| (get_commit_deadline(it.1.get_path()), it)).collect();
+    for (deadline, (attachment, directory)) in starts {
         let has_socket =
             StateDirectory::read_record(directory.get_path()).is_ok_and(|it| it.socket.is_some());
         loop {
@@ -45,6 +50,15 @@ pub(crate) async fn end_interrupted_starts(
         }
     }
     Ok(())
+}
+
+/// The timeout runs from the first call for `state_directory`, so calls with a shorter one add up.
+fn get_commit_deadline(state_directory: &Path) -> Instant {
+    let path = state_directory.join(FIRST_CHECK_FILE_NAME);
+    let file = File::options().create(true).append(true).open(path);
+    let first_check = file.and_then(|file| file.metadata()?.modified()).ok();
+    let elapsed = first_check.and_then(|time| time.elapsed().ok()).unwrap_or_default();
+    Instant::now() + COMMIT_TIMEOUT.saturating_sub(elapsed)
 }
 
 async fn detach_unused_attachment(
@@ -74,4 +88,18 @@ async fn detach_unused_attachment(
         options.records.get_history().record_attachment(&gateway);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn commit_timeout_runs_from_the_first_check() {
+        let (directory, start) = (tempfile::tempdir().unwrap(), Instant::now());
+        assert!(get_commit_deadline(directory.path()) > start + COMMIT_TIMEOUT / 2);
+        let file = File::open(directory.path().join(FIRST_CHECK_FILE_NAME)).unwrap();
+        file.set_modified(std::time::SystemTime::now() - COMMIT_TIMEOUT).unwrap();
+        assert!(get_commit_deadline(directory.path()) <= Instant::now());
+    }
 }
