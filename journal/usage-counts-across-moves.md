@@ -20,3 +20,8 @@ A further frame for each flush would avoid the lag of 2 s, but would add work to
 A write to a name without a token still counts as a flush, as the API's schema states: it is executed as a FUA write.
 
 **Tests.** `reports.rs` of the cluster tests.
+
+## A reload
+
+An independent test, by a model, found that a reload omitted the flushes since the last heartbeat: 150 of 150 in three quick reloads. The probe that precedes a reload now carries a report
+(`probe_before_a_reload_reports_the_flushes_of_a_gateways_client`). Flushes between that probe and the `exec` are still omitted. An exact count would need another field in the header of the retained writes, whose layout running gateways of the previous release fix.

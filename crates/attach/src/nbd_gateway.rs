@@ -129,6 +129,7 @@ impl NbdGateway {
 
     /// Like [`Gateway::probe_cluster`], after the volume's owner has answered a request.
     pub async fn probe_cluster(&self) -> Result<(), GatewayError> {
+        self.gateway.request_flush_report();
         let _ = self.read_data(0, 1).await;
         self.probe_target().await
     }

@@ -286,6 +286,11 @@ impl<C: Completion> QueuedDevice<C> {
         queue.create_heartbeat(size_bytes, is_idle, write_time.map(|it| self.runtime.now() - it))
     }
 
+    /// Reports the count of the clients' flushes before the next command.
+    pub(crate) fn request_flush_report(&self) {
+        self.queue.lock().is_flush_report_due = true;
+    }
+
     /// Waits for the next command, and returns it with its payload. Cancel-safe.
     pub async fn take_command(&self) -> (Command, Bytes) {
         self.queue.wait_for(RequestQueue::take_command).await
@@ -297,8 +302,8 @@ impl<C: Completion> QueuedDevice<C> {
             while !writer.is_full()
                 && let Some((command, payload)) = queue.take_command()
             {
-                if command == Command::Detach {
-                    // The detach stores the volume's counts.
+                // The detach stores the volume's counts.
+                if std::mem::take(&mut queue.is_flush_report_due) || command == Command::Detach {
                     writer.push_frame(&queue.create_heartbeat(0, false, None), Bytes::new());
                 }
                 writer.push_frame(&command, payload);

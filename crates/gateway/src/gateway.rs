@@ -184,6 +184,11 @@ impl<C: Completion + Send + 'static> Gateway<C> {
         }
     }
 
+    /// Reports the count of the clients' flushes with the next request. A resume starts a new count.
+    pub fn request_flush_report(&self) {
+        self.context.device.request_flush_report();
+    }
+
     /// Returns once a server has accepted a new connection and has read the store, as a resume needs.
     pub async fn probe_cluster(&self) -> Result<(), GatewayError> {
         let Context { cluster, config, export, .. } = &*self.context;

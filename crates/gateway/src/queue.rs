@@ -125,6 +125,8 @@ pub(crate) struct RequestQueue<C> {
     closed_at: Option<Tick>,
     /// The flushes and FUA writes of the clients.
     client_flush_count: u64,
+    /// A heartbeat with `client_flush_count` precedes the next command.
+    pub is_flush_report_due: bool,
     ring: Option<WriteRing>,
     /// The arrival of the last write. Before a handover, the last time at which the kernel device had
     /// no write. It outlasts the process, and lets an owner order the writes of the two gateways.
@@ -160,6 +162,7 @@ impl<C: Completion> RequestQueue<C> {
             buffer_full_since: None,
             closed_at: None,
             client_flush_count: 0,
+            is_flush_report_due: false,
             ring: None,
             write_time: None,
             is_incoming: false,

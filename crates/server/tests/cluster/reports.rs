@@ -95,6 +95,17 @@ fn usage_counts_the_flushes_of_a_gateways_client() {
 }
 
 #[test]
+fn probe_before_a_reload_reports_the_flushes_of_a_gateways_client() {
+    run_cluster(1, async |cluster| {
+        let host = Host::attach_source(cluster).await;
+        commit_with_flushes(&host.client, 3).await;
+        host.gateway.probe_cluster().await.unwrap();
+        host.process.pause();
+        assert_eq!(get_io_counts(cluster).await.flush_count, 3);
+    });
+}
+
+#[test]
 fn error_names_the_awaited_peers_within_the_last_attempt_of_the_cli() {
     const LAST_ATTEMPT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(40);
     run_cluster(3, async |cluster| {
