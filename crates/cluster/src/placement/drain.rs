@@ -39,6 +39,11 @@ const MAX_MOVE_BACKOFF: Duration = Duration::from_secs(60);
 /// Each round samples new targets for the volumes that the previous one could not move.
 const MAX_ROUND_COUNT: usize = 5;
 
+/// A drain request fails once no volume has left for this long. The moves continue without it.
+const STALL_TIMEOUT: Duration = Duration::from_secs(100);
+const STALL_POLL_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_NAMED_VOLUME_COUNT: usize = 8;
+
 #[derive(Serialize, Deserialize)]
 pub struct Drain;
 
@@ -58,7 +63,11 @@ impl ServerRequest for Drain {
         drainer.node.advance_phase(Phase::Draining);
         drop(check_lock);
         drainer.node.get_latest_engine().wait_for_acquisitions().await;
-        let moved_volume_count = drainer.move_all_volumes().await?;
+        let moved_volume_count = tokio::select! {
+            biased;
+            result = drainer.move_all_volumes() => result?,
+            error = drainer.wait_for_stall() => return Err(error),
+        };
         Box::pin(drainer.node.replicas.discard_replicas_of_unknown_logs()).await;
         let remaining_replica_count = drainer.replica_sets.leave_sets().await;
         let other_bucket_replica_count =
@@ -184,6 +193,29 @@ impl Drainer {
             Ok(moved_count)
         } else {
             Err(last_error)
+        }
+    }
+
+    /// Returns an error that names the remaining volumes, once their count has not fallen for `STALL_TIMEOUT`.
+    async fn wait_for_stall(&self) -> ApiError {
+        let runtime = &self.node.runtime;
+        let (mut min_count, mut progress_time) = (usize::MAX, runtime.now());
+        loop {
+            runtime.sleep(STALL_POLL_INTERVAL).await;
+            let volumes = self.node.get_latest_engine().list_volumes();
+            if volumes.len() < min_count {
+                (min_count, progress_time) = (volumes.len(), runtime.now());
+            } else if runtime.now() - progress_time >= STALL_TIMEOUT {
+                let named = volumes.iter().take(MAX_NAMED_VOLUME_COUNT);
+                let names = Vec::from_iter(named.map(|volume| volume.get_manifest().name.clone()));
+                let message = format!(
+                    "no move from server {} has completed for {STALL_TIMEOUT:?}, and it still has {} \
+                     volumes {names:?}; it keeps trying, and its log names the failing objects",
+                    self.node.name,
+                    volumes.len()
+                );
+                return ApiError::new(ErrorCode::Unavailable, message);
+            }
         }
     }
 

@@ -100,6 +100,25 @@ fn drain_starts_no_further_moves_while_a_batch_hangs() {
 }
 
 #[test]
+fn drain_names_a_volume_that_cannot_checkpoint_and_moves_it_later() {
+    run_cluster(2, async |cluster| {
+        let clients = cluster.connect_new_volumes(0, 2).await;
+        let id = cluster.read_manifest("v0").await.id;
+        fail_writes(&cluster.nodes[0], &format!("{id}/segments/"));
+        clients[0].write(0, create_block(1)).await.unwrap();
+        let drain = cluster.nodes[1].call(async |server| server.drain_server("server-0").await);
+        let result = cluster.runtime.timeout(Duration::from_secs(200), drain).await;
+        let error = result.expect("the drain has not ended").unwrap_err();
+        assert!(error.message.contains("1 volumes [\"v0\"]"), "{error}");
+
+        cluster.nodes[0].set_store_faults(FaultConfig::default());
+        cluster.sleep(70.0).await;
+        assert_eq!(cluster.read_manifest("v0").await.owner.unwrap().name, "server-1");
+        assert_eq!(clients[0].read(0, BLOCK_BYTES).await.unwrap(), create_block(1));
+    });
+}
+
+#[test]
 fn partial_write_does_not_starve_beside_rewrites_of_its_block() {
     let configure = |config: &mut ServerConfig| config.object_cache.memory_cache_bytes = 0;
     run_configured_cluster(2, configure, async |cluster| {
