@@ -1,6 +1,6 @@
 //! Open bugs at peak load. Each test expects the symptom of its bug.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 
 use snapdisk_api::DurabilityClass;
 
@@ -22,26 +22,25 @@ fn commits_end_soon_after_an_outage_of_slow_shards() {
         shard_bytes_per_second: 930_000,
     };
     // One run in eight has a commit of over 5 s before the outage.
-    let (overloaded_count, longest_ms) = (Cell::new(0), Cell::new(0.0_f64));
+    let runs = RefCell::new(Vec::new());
     for seed in 1..=8 {
         fleet.run_seeded_events(seed, &[Event::Wait(30), Event::StoreOutage], |outcomes| {
             let [normal_ms, max_ms] =
                 [0, 1].map(|it| outcomes[it].latencies.get_percentile_ms(100.0));
-            overloaded_count.set(overloaded_count.get() + u32::from(normal_ms > 5000.0));
-            let seconds = outcomes[1].settled_seconds;
-            assert!(
-                seconds <= 45,
-                "commits stayed slow after the outage of 30 s: until {seconds} s"
-            );
-            longest_ms.set(longest_ms.get().max(max_ms));
+            runs.borrow_mut().push((normal_ms > 5000.0, outcomes[1].settled_seconds, max_ms));
         });
     }
-    let max_ms = longest_ms.get();
-    assert!(max_ms <= 35_000.0, "a commit outlasted the outage of 30 s: {max_ms} ms");
-    assert!(
-        overloaded_count.get() < 4,
-        "the shards are too slow for the load in half of the seeds"
-    );
+    let runs = runs.into_inner();
+    let overloaded_count = runs.iter().filter(|(is_overloaded, ..)| *is_overloaded).count();
+    assert!(overloaded_count < 4, "the shards are too slow for the load in half of the seeds");
+    // An overloaded seed must not supply the expected symptom.
+    for &(_, seconds, _) in runs.iter().filter(|(is_overloaded, ..)| !is_overloaded) {
+        assert!(seconds <= 45, "commits stayed slow after the outage of 30 s: until {seconds} s");
+    }
+    for (_, seconds, max_ms) in runs {
+        assert!(seconds <= 45, "an overloaded seed has settled only after {seconds} s");
+        assert!(max_ms <= 35_000.0, "a commit outlasted the outage of 30 s: {max_ms} ms");
+    }
 }
 
 #[test]
