@@ -86,6 +86,7 @@ Each topic lists its basic designs first.
 - [A replaced owner committed past the seal of its rebuilt log](seal-of-a-rebuilt-log.md)
 - [The forced deletion of a damaged manifest fences its owner](unknown-owner-fence.md)
 - [The takeover of a long log exceeded the memory limit](takeover-of-a-long-log.md)
+- [A replaced server could acknowledge an entry at the end of its closed log](restored-entry-at-the-seal.md)
 
 ## Replication
 
@@ -139,8 +140,9 @@ Each topic lists its basic designs first.
 - [A fork stalls if one shard has its source and its owner's log](fork-stalled-with-its-source-and-log.md)
 - [Slow servers are judged by what their commits wait](slow-servers.md)
 - [The pause of a move](pause-of-a-move.md)
-- [A slow move on an overloaded host closes a plain connection](slow-move-closes-a-connection.md)
+- [A slow move closed a plain connection](slow-move-closes-a-connection.md)
 - [A burst of attachments is placed unevenly](uneven-bursts-of-attachments.md)
+- [`drain` neither ended nor named a volume whose uploads failed](drain-waited-for-a-failing-volume.md)
 
 ## Gateways
 
@@ -176,6 +178,9 @@ Each topic lists its basic designs first.
 - [An attachment that started again kept the content token](restarted-attachment-kept-the-content-token.md)
 - [An incoming gateway dropped a first write that DISC followed](first-write-before-disc.md)
 - [A kernel device's waiting write replaced a later write of the source](waiting-write-of-a-kernel-device.md)
+- [Unread writes of an incoming gateway replaced later writes of the source](unread-writes-of-an-incoming-gateway.md)
+- [A rejected gateway blocked its device for a day](rejected-gateway-blocked-its-device.md)
+- [A resume after the expiry discarded its writes if the host was cut off from the owner](relocation-after-an-expiry.md)
 
 ## Kernel devices and hosts
 
@@ -248,7 +253,10 @@ Each topic lists its basic designs first.
 - [A copied container silently got the wrong sector size](sector-size-of-a-copied-container.md)
 - [A clean shutdown detached mounted volumes](shutdown-detached-mounted-volumes.md)
 - [The source's host disturbed a live migration](source-host-disturbed-a-migration.md)
-- [Stalled attachments stop the large requests of others (open)](stalled-attachments-stop-large-requests.md)
+- [Stalled attachments stop the large requests of others (partly open)](stalled-attachments-stop-large-requests.md)
+- [A device without a resume did not resend its requests for a day](volatile-device-resent-no-request.md)
+- [A crash of its gateway failed the mount of a deleted snapshot](crash-failed-a-deleted-snapshots-mount.md)
+- [After a PUT that never committed, each DELETE of an agent waited 3 s](delete-after-an-uncommitted-put.md)
 
 ## Write order and abandoned writes
 
@@ -384,7 +392,7 @@ Each topic lists its basic designs first.
 - [A takeover stored a wrong response for a copy as its entry](wrong-body-for-an-entry-copy.md)
 - [A lost export record admitted an old client to other content](lost-export-record.md)
 - [The loss of an idle volume's manifest lost a month of its scheduled snapshots](lost-manifest-hid-scheduled-snapshots.md)
-- [`check` takes minutes after a failover of replicated volumes](check-after-a-replicated-failover.md)
+- [`check` took minutes after a failover of replicated volumes](check-after-a-replicated-failover.md)
 
 ## Copies and restores of a bucket
 
@@ -411,6 +419,7 @@ Each topic lists its basic designs first.
 - [Flushes were acknowledged for data that the store lacked](unverified-uploads.md)
 - [The check of an empty listing read delete markers and foreign keys](empty-listing-left-its-directory.md)
 - [Bulk transfers congested a slow link](bulk-transfers-on-slow-links.md)
+- [After a short outage, ordinary stalls limited uncached reads for a minute](stalls-limited-reads-after-an-outage.md)
 
 ## Credentials and TLS
 
@@ -461,6 +470,7 @@ Each topic lists its basic designs first.
 - [Failed retries made a tenant's volume undeletable](unfinished-requests-filled-a-reservation.md)
 - [A verified fork could not be restored](verified-fork-could-not-be-restored.md)
 - [The usage omitted reads in a move, and had a gateway's flushes instead of its clients'](usage-counts-across-moves.md)
+- [A restore gave a deleted tenant's volume to the next tenant of that name](restore-into-a-reused-tenant-name.md)
 
 ## Upgrades
 
@@ -477,6 +487,7 @@ Each topic lists its basic designs first.
 - [Format version 5](format-version-5.md)
 - [New refusals shifted the encoding of the old ones](new-refusals-shifted-the-encoding.md)
 - [A short outage restarted the wait for an unreachable old server](outage-restarted-the-activation-wait.md)
+- [The activation of format version 5 counted a gateway's flushes twice](activation-counted-flushes-twice.md)
 
 ## Fleet and release measurements
 
@@ -524,6 +535,9 @@ Each topic lists its basic designs first.
 - [Two seeds exceeded the latency limit without a fault](latency-limit-of-the-simulator.md)
 - [Agents, handovers and backups in the fault test](agents-and-backups-in-the-fault-test.md)
 - [Review of the tests that changed with the work on latency and overload](review-of-tests-of-latency-and-overload.md)
+- [Fault tests that were loosened between `1360de2b` and `a43bc3ed`](restored-fault-tests.md)
+- [Review of the tests that changed with the first fixes of format version 5](review-of-tests-of-format-5.md)
+- [Review of the tests that changed with the fixes of hangs and stalls](review-of-tests-of-hangs.md)
 
 ## Structure and reviews
 
