@@ -35,7 +35,7 @@ and made the changes below. A third model, which wrote neither, compared each cl
 | `4a409bed` | A listing during a deletion may return more keys. | The old result followed from a repetition that no longer exists. The test now bounds the deleted keys by the pages that preceded the deletion, and the next listing must be exact. | `deletion_of_listed_keys_costs_few_requests` | **Looser, and justified:** a listing may return a key that existed when its page was read. The result is still a prefix without gaps. |
 | `8f265900` | Only the first backend page of a simulated shard's listing has faults. | Nothing: the old model was wrong. Each LIST request of a server still meets the faults once, as on a real shard. The simulator no longer sends continuation tokens, which a test of the S3 client covers. | `listing_through_delete_markers_resumes_after_a_failure` | **Looser, and justified.** No seed has a fault between the continuation tokens of one page. |
 | `7d2d4e1b` | A first `replicated` commit may take two round trips. | That wait is only for a volume with several connections. A second test has one connection, and the original limit on its first commit. | `first_commit_of_a_sole_connection_after_a_change_to_replicated_skips_the_store` | **Restored** for one connection. With several, one first commit still has twice the limit, which is the cost of a fix. |
-| `7d2d4e1b` | Up to 3 of 8 seeds were skipped. | None is skipped: the limits of the outage apply to all eight. Five must meet the precondition, which the original checked for one. | `commits_end_soon_after_an_outage_of_slow_shards` | **Still looser.** The test expects a failure, so more seeds make it easier to pass. An overloaded seed can now supply the symptom, and the panic precedes the check of the precondition. The original checked that first. |
+| `7d2d4e1b` | Up to 3 of 8 seeds were skipped. | None is skipped: the limits of the outage apply to all eight. Five must meet the precondition, which the original checked for one. | `commits_end_soon_after_an_outage_of_slow_shards` | **It was looser, and is now restored.** The test expects a failure, so an overloaded seed could supply the symptom, before the check of the precondition. `9accf895` checks that first, and takes the symptom only from the other seeds. |
 | `3a6b997d` | A fourth scheduled snapshot is accepted. | The count of three was wrong. The test now also requires the exact list just after a run. | `owned_and_ownerless_volumes_get_scheduled_snapshots_that_expire` | **Replaced**, and stricter. |
 | `d1d90379` | A starting server counts as restarted. | Nothing: the model was wrong, since the earlier process and its unflushed writes are gone by then. | `owner_counts_as_restarted_while_its_next_server_starts` | **Looser, and justified.** The exemption starts only with the next process, which the test shows. |
 | `61d7496b` | 1,000 seeds instead of 100 for each core, and at least 400 | Nothing. It is more than the old test guaranteed, and fewer above 10 cores. A commit must not pass on one machine and fail on another. | `seeds_pass_and_reach_the_rare_branches` | **As strict** as the old test's guarantee. |
