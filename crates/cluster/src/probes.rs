@@ -49,7 +49,7 @@ impl ServerRequest for ReportClosedLog {
     }
 }
 
-/// Succeeds when the owner holds its lease.
+/// See [`Volume::confirm_ownership`].
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ConfirmOwnership;
 
@@ -58,8 +58,8 @@ impl VolumeRequest for ConfirmOwnership {
     type Handler = Arc<Node>;
     type Response = ();
 
-    async fn execute(self, node: &Arc<Node>, _: &Volume) -> Result<(), OwnerError> {
-        node.get_latest_engine().wait_for_lease().await.map_err(OwnerError::create_retry)
+    async fn execute(self, _: &Arc<Node>, volume: &Volume) -> Result<(), OwnerError> {
+        volume.confirm_ownership().await.map_err(OwnerError::create_retry)
     }
 }
 

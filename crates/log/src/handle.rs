@@ -39,6 +39,8 @@ pub struct Log {
     has_evicted_records: Watch<bool>,
     /// The log's shard is down, and other shards work.
     pub is_unavailable: Watch<bool>,
+    /// The log is unavailable, and no replica set commits its records.
+    pub is_stalled: AtomicBool,
     is_backlog_paced: AtomicBool,
     sources: Mutex<BTreeMap<VolumeId, Weak<dyn RecordSource>>>,
     /// The sources with due batches.
@@ -76,6 +78,7 @@ impl Log {
             secondary_use: SetCopy::default(),
             has_evicted_records: Watch::default(),
             is_unavailable: Watch::default(),
+            is_stalled: AtomicBool::default(),
             is_backlog_paced: AtomicBool::new(true),
             sources: Mutex::default(),
             ready_sources: Watch::default(),

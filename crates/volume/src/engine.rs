@@ -211,15 +211,17 @@ impl Engine {
         self.wait_for_acquisitions().await;
     }
 
-    /// While the log's shard is down and others work, the checkpoints and releases of `store` volumes do not
-    /// wait for the lease. Their CAS fails after any takeover, so the wait only avoids useless pauses.
+    /// While the log's shard is down and others work, the manifest commits of the volumes on those wait neither
+    /// for the lease nor for an entry. Their CAS fails after any takeover, so the wait only avoids useless pauses.
+    /// Each call also updates [`Volume::is_stalled_by_log`].
     pub fn set_log_unavailable(&self, is_unavailable: bool) {
-        self.0.log.is_unavailable.update(|current| *current = is_unavailable);
-        // A replicated log with the grants of its set still commits.
+        let set_status = |log: &Log, can_commit: bool| {
+            log.is_stalled.store(is_unavailable && !can_commit, Ordering::Relaxed);
+            log.is_unavailable.update(|current| *current = is_unavailable);
+        };
+        set_status(&self.0.log, false);
         if let Some(replicated) = self.0.logs.get_replicated_log() {
-            let log = replicated.get_log();
-            let is_stalled = is_unavailable && !log.get_ownership().has_grants();
-            log.is_unavailable.update(|current| *current = is_stalled);
+            set_status(replicated.get_log(), replicated.is_set_committing());
         }
     }
 

@@ -26,7 +26,7 @@ pub(crate) use self::lookup::{PageAccess, visit_blocks};
 pub use self::prefetch::prefetch_upper_pages;
 pub use self::stored_items::read_stored_items;
 pub use self::table::read_segment_table;
-pub use self::unmapped::{copy_blocks, write_unmapped_blocks};
+pub use self::unmapped::{copy_blocks, write_streamed_blocks, write_unmapped_blocks};
 pub use self::write::write_root;
 
 /// The most pages that one operation loads at once. It bounds the operation's memory.

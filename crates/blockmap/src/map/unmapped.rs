@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
 use snapdisk_format::{BlockIndex, Location, ObjectId, SegmentId};
 use snapdisk_records::ObjectError;
@@ -43,6 +44,23 @@ pub async fn copy_blocks(
     blocks.sort_unstable_by_key(|&(block, _)| block);
     let changes = blocks.into_iter().map(|(block, location)| Change::Copy { block, location });
     let edits = store_changes(object_cache, changes.collect(), allocate_segment).await?;
+    Ok(list_locations(&edits).collect())
+}
+
+/// Stores disjoint raw blocks in any order, and holds one item of `changes` at a time. Returns the
+/// locations of those that are not zeros.
+pub async fn write_streamed_blocks(
+    object_cache: &ObjectCache,
+    mut changes: BoxStream<'_, Vec<Change>>,
+    estimated_bytes: u64,
+    allocate_segment: &(dyn Fn() -> SegmentId + Sync),
+) -> Result<Vec<(BlockIndex, Location)>, ObjectError> {
+    let mut writer = SegmentWriter::new(object_cache, allocate_segment, estimated_bytes);
+    let mut edits = TreeEdits::default();
+    while let Some(changes) = changes.next().await {
+        write_blocks(object_cache, &mut writer, changes, &mut edits).await?;
+    }
+    writer.finish().await?;
     Ok(list_locations(&edits).collect())
 }
 

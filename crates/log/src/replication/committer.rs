@@ -31,6 +31,8 @@ const PACED_UPLOAD_DURATION: Duration = Duration::from_millis(100);
 const FALLBACK_DELAY: Duration = Duration::from_millis(20);
 /// An acknowledgement counts as missing after this long.
 const OVERDUE_AGE: Duration = Duration::from_millis(100);
+/// A set counts as stalled once a record has been unacknowledged for this long.
+const STALLED_SET_AGE: Duration = Duration::from_secs(1);
 const RECORDS_PER_EVICTION: u64 = 64;
 const EVICTION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Eviction starts at this size, long before the write buffer is full, so that no writer waits.
@@ -113,6 +115,11 @@ impl Committer {
         let cutoff = Instant(self.log.runtime.now().0.saturating_sub(OVERDUE_AGE));
         let state = self.state.lock();
         state.set.as_ref().map(|set| set.list_faulty_servers(cutoff)).unwrap_or_default()
+    }
+
+    pub fn is_set_stalled(&self) -> bool {
+        let send_time = self.state.lock().set.as_ref().and_then(ActiveSet::get_oldest_send_time);
+        send_time.is_some_and(|time| self.log.runtime.now() - time >= STALLED_SET_AGE)
     }
 
     pub fn list_slow_peers(&self) -> Vec<Incarnation> {

@@ -88,6 +88,11 @@ impl ReplicatedLog {
         self.committer.get_status(self.set_manager.get_change_count())
     }
 
+    /// Reports whether the set grants the lease and acknowledges records. A member with a full disk only grants.
+    pub fn is_set_committing(&self) -> bool {
+        self.get_log().get_ownership().has_grants() && !self.committer.is_set_stalled()
+    }
+
     /// Without a provider, the log commits through the store.
     pub fn set_provider(&self, provider: Arc<dyn ReplicaProvider>) {
         self.set_manager.set_provider(provider);

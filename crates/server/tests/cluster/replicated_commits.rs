@@ -2,6 +2,7 @@
 
 mod early_commits;
 mod large_commits;
+mod log_shard_outage;
 mod outages;
 mod replica_disks;
 mod set_changes;

@@ -236,8 +236,8 @@ impl Volume {
     /// After an outage the checkpoints of all volumes are due, and several times as large as usual.
     /// So each waits for a new turn.
     async fn wait_for_outage_recovery(&self) -> Result<(), Fenced> {
-        while self.0.log.is_affected_by_outage() {
-            self.0.log.wait_for_outage_recovery().await?;
+        while self.0.log.is_affected_by_outage() && !self.can_commit_without_log() {
+            self.wait_unless_log_is_unavailable(self.0.log.wait_for_outage_recovery()).await?;
             let urgency = self.0.state.wait_for_checkpoint_status(|status| status.is_urgent);
             self.0.context.runtime.timeout(self.reserve_checkpoint_start(), urgency).await.ok();
         }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::RwLock;
 use rangemap::{RangeMap, RangeSet};
+use snapdisk_blockmap::map::Change;
 use snapdisk_format::block::{ObjectBuilder, VerifiedBlock, is_zero_block};
 use snapdisk_format::log::{BatchLayout, StoredExtent};
 use snapdisk_format::{BLOCK_SIZE, BlockIndex, Location, ObjectId, WriteSequence};
@@ -112,12 +113,36 @@ impl EvictedBatch {
         first_block: BlockIndex,
         output: &mut [u8],
     ) -> Option<()> {
+        let decode = |object: &[u8], index: BlockIndex, location| {
+            let output = &mut output[(index - first_block) as usize * BLOCK_SIZE..];
+            decode_block(object, index, location, &mut output[..BLOCK_SIZE])
+        };
+        self.visit_blocks(ranges, decode).await
+    }
+
+    /// Like [`Self::read_ranges`], but returns the blocks that are not zeros.
+    pub async fn read_changes(&self, ranges: Vec<Range<BlockIndex>>) -> Option<Vec<Change>> {
+        let mut changes = Vec::new();
+        let decode = |object: &[u8], index: BlockIndex, location| {
+            let mut data = vec![0; BLOCK_SIZE];
+            decode_block(object, index, location, &mut data)?;
+            changes.push(Change::Raw { first_block: index, data: data.into() });
+            Some(())
+        };
+        self.visit_blocks(ranges, decode).await?;
+        Some(changes)
+    }
+
+    async fn visit_blocks(
+        &self,
+        ranges: Vec<Range<BlockIndex>>,
+        mut visit: impl FnMut(&[u8], BlockIndex, Location) -> Option<()>,
+    ) -> Option<()> {
         let (layout, bytes) = self.blocks.read_blocks().await?;
         let ranges = RangeSet::from_iter(ranges);
         for (index, location) in layout.iterate_blocks() {
             if let Some(location) = location.filter(|_| ranges.contains(&index)) {
-                let output = &mut output[(index - first_block) as usize * BLOCK_SIZE..];
-                decode_block(&bytes, index, location, &mut output[..BLOCK_SIZE])?;
+                visit(&bytes, index, location)?;
             }
         }
         Some(())
@@ -165,6 +190,13 @@ impl Batch {
 
     pub fn set_last_sequence(&self, sequence: WriteSequence) {
         self.last_sequence.store(sequence.0, Ordering::Relaxed);
+    }
+
+    pub fn get_evicted_batch(&self) -> Option<EvictedBatch> {
+        match &*self.content.read() {
+            Content::Evicted(batch) => Some(batch.clone()),
+            _ => None,
+        }
     }
 
     pub fn add_permit(&self, added_permit: BufferPermit) {

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 
 use snapdisk_blockmap::map::Relocation;
 use snapdisk_catalog::LOSS_REPLY_DELAY;
+use snapdisk_format::keys::get_log_state_key;
 use snapdisk_format::manifest::write_loss::Committer;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_log::WritePosition;
@@ -178,7 +179,7 @@ impl Volume {
                 }
                 // The wait can last for a whole outage of the log's shard, and must not block a release.
                 drop(lock);
-                lease.wait_until_held().await?;
+                volume.wait_unless_log_is_unavailable(lease.wait_until_held()).await?;
                 volume.confirm_reply(Reply::ManifestLookup, result).await?
             };
             tokio::select! {
@@ -191,8 +192,28 @@ impl Volume {
     }
 
     /// Reports whether the volume can commit nothing until the shard of its log returns.
-    pub fn is_log_unavailable(&self) -> bool {
-        *self.0.log.is_unavailable.lock()
+    pub fn is_stalled_by_log(&self) -> bool {
+        self.0.log.is_stalled.load(Ordering::Relaxed)
+    }
+
+    /// Reports whether the shard of the log is down, and the volume is on another one.
+    pub(super) fn can_commit_without_log(&self) -> bool {
+        *self.0.log.is_unavailable.lock() && !self.is_on_log_shard()
+    }
+
+    pub fn is_on_log_shard(&self) -> bool {
+        let key = get_log_state_key(self.0.log.get_id());
+        self.0.context.store.get_shard_index(&key) == self.0.shard_index
+    }
+
+    /// Succeeds once the lease is held or, while the shard of the log is down, the replica set has confirmed.
+    pub async fn confirm_ownership(&self) -> Result<(), VolumeError> {
+        self.wait_unless_log_is_unavailable(self.get_lease().wait_until_held()).await?;
+        if self.get_lease().is_held() {
+            return Ok(());
+        }
+        Box::pin(self.confirm_reply(Reply::ManifestLookup, ())).await?;
+        self.0.state.read(State::check_not_ended)
     }
 
     /// See [`crate::Engine::set_log_unavailable`].
@@ -200,7 +221,8 @@ impl Volume {
         &self,
         wait: impl Future<Output = Result<(), E>>,
     ) -> Result<(), E> {
-        let unavailability = self.0.log.is_unavailable.wait_until(|it| *it);
+        let unavailability =
+            self.0.log.is_unavailable.wait_until(|it| *it && !self.is_on_log_shard());
         tokio::select! {
             biased;
             result = wait => result,

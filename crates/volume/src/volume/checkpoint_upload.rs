@@ -16,15 +16,17 @@ use snapdisk_runtime::Instant;
 
 use super::Volume;
 use super::batch::{Batch, EVICTED_BATCH_POLL_INTERVAL, Source};
-use super::overlay::Layer;
+use super::evicted_copy::CopiedExtents;
+use super::overlay::{EXTENTS_PER_YIELD, Layer};
 use super::state::State;
 use crate::checkpoint_scheduler::{CheckpointClass, CheckpointTicket};
 use crate::context::Context;
 
-const EXTENTS_PER_YIELD: usize = 2048;
 /// It doubles with each attempt, so that a checkpoint also completes on a slow store.
 const INITIAL_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// Between two attempts to copy an evicted batch that the replica has not supplied.
+const REPLICA_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// After this time, which includes its wait for a slot, a checkpoint competes equally with requests
 /// for the CPUs. Otherwise its log entries could leave the cache. A paced upload takes half as long.
 const MAX_LOW_PRIORITY_DURATION: Duration = Duration::from_secs(2);
@@ -96,7 +98,8 @@ impl Volume {
                 let (volume, view, ticket) = (self.clone(), view.clone(), ticket.clone());
                 let (layer, base, relocation) = (layer.clone(), base.clone(), relocation.clone());
                 async move {
-                    let changes = volume.list_changes_with(&layer, || ticket.release_slot()).await;
+                    let changes =
+                        volume.list_changes(&view, &layer, || ticket.release_slot()).await?;
                     if needs_slot {
                         ticket.acquire_slot().await;
                     }
@@ -140,24 +143,34 @@ impl Volume {
         }
     }
 
-    pub(super) async fn list_changes(&self, layer: &Layer) -> Vec<Change> {
-        self.list_changes_with(layer, || ()).await
-    }
-
-    /// Calls `before_wait` before each wait for the upload of the log's backlog.
-    async fn list_changes_with(&self, layer: &Layer, before_wait: impl Fn()) -> Vec<Change> {
-        let mut changes = Vec::new();
+    /// Calls `before_wait` before each wait for the upload of the log's backlog. Needs the manifest lock.
+    pub(super) async fn list_changes(
+        &self,
+        object_cache: &ObjectCache,
+        layer: &Layer,
+        before_wait: impl Fn(),
+    ) -> Result<Vec<Change>, ObjectError> {
+        let runtime = &self.0.context.runtime;
+        let (mut changes, mut copied) = (Vec::new(), CopiedExtents::default());
         for (position, (extent, batch)) in (1..).zip(layer.iterate_extents()) {
-            // An evicted batch is copied from its entry, once that is stored.
-            while !append_changes(&mut changes, batch, extent.clone()) {
+            let mut next_copy_time = Instant::default();
+            // An evicted batch is copied from its entry once that is stored, or else from the replica.
+            while !copied.append_changes(&mut changes, extent.clone())
+                && !append_changes(&mut changes, batch, extent.clone())
+            {
+                if self.can_commit_without_log() && runtime.now() >= next_copy_time {
+                    Box::pin(self.copy_evicted_extents(object_cache, layer, &mut copied)).await?;
+                    next_copy_time = runtime.now() + REPLICA_RETRY_DELAY;
+                    continue;
+                }
                 before_wait();
-                self.0.context.runtime.sleep(EVICTED_BATCH_POLL_INTERVAL).await;
+                runtime.sleep(EVICTED_BATCH_POLL_INTERVAL).await;
             }
             if position % EXTENTS_PER_YIELD == 0 {
-                self.0.context.runtime.yield_now().await;
+                runtime.yield_now().await;
             }
         }
-        changes
+        Ok(changes)
     }
 }
 

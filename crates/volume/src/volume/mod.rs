@@ -9,6 +9,7 @@ mod checkpoint_upload;
 mod commit_throttle;
 mod commit_times;
 mod error;
+mod evicted_copy;
 mod extent_map;
 mod handover;
 mod io_totals;

@@ -9,6 +9,9 @@ use snapdisk_format::{BlockIndex, WriteSequence};
 use super::batch::{Batch, Source};
 use super::extent_map::ExtentMap;
 
+/// The extents of a layer that a task visits before it lets other tasks run.
+pub(super) const EXTENTS_PER_YIELD: usize = 2048;
+
 /// The batch that last wrote each block.
 #[derive(Clone, Default)]
 pub(super) struct Layer(ExtentMap<BatchHandle>);

@@ -40,7 +40,7 @@ impl Volume {
             state.get_session_count() > own_session_count && state.check_serving().is_some()
         };
         // Without its log, the volume already stalls.
-        let is_stalled = self.is_log_unavailable();
+        let is_stalled = self.is_stalled_by_log();
         if is_stalled || !self.0.state.read(has_clients) {
             return Ok(false);
         }

@@ -14,7 +14,7 @@ use snapdisk_format::root::Root;
 use snapdisk_format::{BLOCK_SIZE, BlockIndex, keys};
 use snapdisk_log::ownership::Unconfirmed;
 use snapdisk_records::ObjectError;
-use snapdisk_runtime::TenantId;
+use snapdisk_runtime::{FairPermit, TenantId};
 
 use super::batch::{EVICTED_BATCH_POLL_INTERVAL, EvictedBatch, Source};
 use super::state::State;
@@ -66,6 +66,11 @@ enum FetchError {
 }
 
 impl Volume {
+    pub(super) async fn reserve_evicted_read(&self, batch: &EvictedBatch) -> FairPermit {
+        let slot_count = batch.size_bytes.div_ceil(EVICTED_READ_SLOT_BYTES) as u32;
+        self.0.context.evicted_read_slots.reserve(TenantId(self.0.id.0), slot_count).await
+    }
+
     /// Prefetches the recent writes of a volume that was in use on its previous owner, since its
     /// clients continue here. Call it once, after the acquisition.
     pub(crate) fn start_warm_up(&self) {
@@ -312,9 +317,7 @@ impl Session {
         }
         for (batch, ranges) in evicted_batches {
             self.volume.0.context.runtime.mark_coverage("evicted_batch_read");
-            let slots = &self.volume.0.context.evicted_read_slots;
-            let slot_count = batch.size_bytes.div_ceil(EVICTED_READ_SLOT_BYTES) as u32;
-            let _slots = Box::pin(slots.reserve(TenantId(self.volume.0.id.0), slot_count)).await;
+            let _slots = Box::pin(self.volume.reserve_evicted_read(batch)).await;
             if Box::pin(batch.read_ranges(ranges, first_block, &mut output)).await.is_none() {
                 return Err(FetchError::EvictedBatchUnavailable);
             }

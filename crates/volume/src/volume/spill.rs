@@ -99,7 +99,7 @@ impl Volume {
     async fn upload_spill(&self, layer: &Layer) -> Result<(SegmentId, Spill, Layer), ObjectError> {
         let context = &self.0.context;
         let allocate_segment = || self.0.state.update(State::allocate_segment);
-        let changes = self.list_changes(layer).await;
+        let changes = self.list_changes(&context.object_cache, layer, || ()).await?;
         let (blocks, zero_ranges) =
             write_unmapped_blocks(&context.object_cache, changes, &allocate_segment).await?;
         let segment = allocate_segment();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use snapdisk_format::keys::{get_log_state_key, get_manifest_key};
+use snapdisk_format::keys::get_log_state_key;
 use snapdisk_format::manifest::Durability;
 use snapdisk_volume::Engine;
 use snapdisk_volume::volume::Volume;
@@ -42,7 +42,7 @@ impl PathMonitor {
                 }
                 tracing::warn!(key, "moving the volumes away, since the shard of the log is down");
                 runtime.record_event(&crate::events::LOG_SHARD_DOWN);
-                self.move_volumes(&engine, &mover, log_shard).await;
+                self.move_volumes(&engine, &mover).await;
             };
             tokio::select! {
                 biased;
@@ -63,11 +63,11 @@ impl PathMonitor {
     }
 
     /// Runs until it is cancelled. A `replicated` volume stays while its commits continue on its replicas.
-    async fn move_volumes(&self, engine: &Engine, mover: &Arc<Mover>, log_shard: usize) {
-        let Node { runtime, store, config, .. } = &*self.node;
+    async fn move_volumes(&self, engine: &Engine, mover: &Arc<Mover>) {
+        let Node { runtime, config, .. } = &*self.node;
         let can_move = |volume: &Volume| {
-            store.get_shard_index(&get_manifest_key(volume.get_id())) != log_shard
-                && volume.is_log_unavailable()
+            !volume.is_on_log_shard()
+                && volume.is_stalled_by_log()
                 && !mover.is_moving(volume.get_id())
         };
         loop {

@@ -7,7 +7,6 @@ use futures::future::{join_all, try_join_all};
 use snapdisk_api::{ApiError, CreateSnapshotRequest, RequestId};
 use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_emulator::FaultConfig;
-use snapdisk_format::catalog::get_name_key;
 use snapdisk_format::keys::get_log_state_key;
 use snapdisk_nbd::{Client, Command, Request};
 use snapdisk_server::{Server, ServerConfig};
@@ -57,11 +56,6 @@ pub(crate) fn start_shard_outage(cluster: &Cluster, shard_index: usize) {
     shard.set_config(FaultConfig { is_unavailable: true, ..shard.get_config() });
 }
 
-fn find_name_outside_shard(cluster: &Cluster, shard_index: usize) -> String {
-    let mut names = (0..).map(|index| format!("v{index}"));
-    names.find(|name| cluster.store.get_shard_index(&get_name_key(name)) != shard_index).unwrap()
-}
-
 #[test]
 fn stalled_reads_stop_no_replicated_commit_in_an_outage() {
     let configure = |config: &mut ServerConfig| {
@@ -107,24 +101,5 @@ fn stalled_reads_stop_no_replicated_commit_in_an_outage() {
         cluster.sleep(1.0).await;
         let result = cluster.runtime.timeout(Duration::from_secs(8), commit(2)).await;
         assert!(result.is_ok(), "stalled reads stopped a replicated commit");
-    });
-}
-
-#[test]
-#[should_panic(expected = "the snapshot waited for the shard of the owner's log")]
-fn snapshot_of_a_replicated_volume_needs_no_shard_of_its_owners_log() {
-    run_seed(0, 4, 4, use_separate_domains, async |cluster| {
-        let shard_index = get_log_shard(cluster, 0);
-        let name = find_name_outside_shard(cluster, shard_index);
-        let client = connect_replicated_volume(cluster, 0, &name, VOLUME_BYTES).await;
-        cluster.move_volume(&name, 0, 0).await;
-        cluster.sleep(5.0).await;
-        start_shard_outage(cluster, shard_index);
-        cluster.sleep(10.0).await;
-        client.write(0, create_block(1)).await.unwrap();
-        client.flush().await.unwrap();
-        let snapshot = create_snapshot(cluster, 1, &name);
-        let result = cluster.runtime.timeout(Duration::from_secs(20), snapshot).await;
-        result.expect("the snapshot waited for the shard of the owner's log").unwrap();
     });
 }
