@@ -1,6 +1,7 @@
 //! The manifest commits of a `replicated` volume need no shard of its owner's log.
 
 use bytes::Bytes;
+use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_format::catalog::get_name_key;
 
 use super::*;
@@ -205,5 +206,19 @@ fn drain_pauses_no_replicated_volume_on_the_failed_shard() {
         let drain = cluster.nodes[0].call(async |server| server.drain_server("server-0").await);
         cluster.runtime.timeout(OPERATION_TIMEOUT, drain).await.ok();
         expect_short_stall(cluster, load, Duration::from_millis(100)).await;
+    });
+}
+
+#[test]
+fn attachment_of_a_replicated_volume_needs_no_shard_of_its_owners_log() {
+    run_outage(use_uncompressed_replicas, false, async |cluster, Fixture { name, client }| {
+        client.disconnect().await;
+        cluster.sleep(1.0).await;
+        let network = cluster.network.get_host_network("gateway");
+        let config = GatewayConfig::new(&name, vec![cluster.nodes[1].name.clone()], "gateway");
+        let attach = NbdGateway::attach(cluster.runtime.clone(), network, config);
+        let result = cluster.runtime.timeout(OPERATION_TIMEOUT, attach).await;
+        let _gateway = result.expect("the attachment waited for the log").unwrap();
+        assert_eq!(cluster.get_owner_name(&name).await.unwrap(), cluster.nodes[0].name);
     });
 }
