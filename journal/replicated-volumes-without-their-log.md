@@ -30,4 +30,15 @@ A volume on the failed shard itself still waits for the lease. Its upload would 
 - Another server's lookup of the owner, as for an attachment, waited for the lease. It now also accepts a confirmation by the set.
   A first version did so whenever the lease was missing. `volume recover` then refused a volume whose log states were lost, which an existing test showed.
 
+**Results** of the testers' scripts, with real processes, and one run each of a debug build on a busy machine:
+
+| Case | Longest stall before | After |
+|---|---|---|
+| SIGTERM | 45 s, until the outage ended | 0.2 s |
+| The loss of a peer after 40 MiB | 45 s, the whole outage | 2.4 s |
+| `volume move` | None, but the command waited for the outage | 0.2 s, and it returns at once |
+| `drain` | The same | 0.1 s, and the volume has moved within 3 s |
+
+`drain` itself still returns only after the outage. Its success permits the deletion of the replica directory, and the log state that names the replica cannot change until then.
+
 **Tests.** `replicated_commits/log_shard_outage.rs` has one for each case.
