@@ -47,7 +47,7 @@ X counted as sent when its socket was last read, and Y when it was applied. Thre
 | The history keeps the arrival time of such a write, and compares that with other writes' resend times. A forwarder passes it on as an age. | two old writes overlap |
 | For 1.2 s, the next owner makes a write wait for all requests that are 0.5 s older, and for the writers that have yet to follow the volume. | a new write overlaps an old one |
 
-A gateway's socket has had this rule before, from samples of its length.
+A gateway's socket has had this rule before, from samples of its length. With any one of the three turned off, both tests of overlapping writers in `slow_moves.rs` close a connection, as they do with all three off.
 
 | Other option, compared by reasoning | Why not |
 |---|---|
@@ -59,9 +59,10 @@ A gateway's socket has had this rule before, from samples of its length.
 | Let the owner subtract the age from the time at which it reads the write | A link that waits for older requests would lose that accuracy. So the age is relative to the link's first control request. |
 
 **Stopped clocks.** A stop of the forwarder's clock only lowers the age, which is safe. A stop of the owner's makes the arrival too early on its clock. So a write that can have waited in a detected stop ignores all arrival times,
-and a delayed write gets no reply if such a stop is detected after an overlapping write was applied.
+and a delayed write gets no reply if such a stop is detected after an overlapping write was applied. The first version [detected short stops too late](short-clock-stop-in-a-slow-move.md).
 
-**Tests.** `abandoned_writes/slow_moves.rs`, and `connections_survive_a_move_at_the_start_of_an_outage`, which was an expected failure.
+**Tests.** `abandoned_writes/slow_moves.rs`, and `connections_survive_a_move_at_the_start_of_an_outage`, which was an expected failure. Two of those tests lose a write if delayed writes count as sent at time zero.
+The simulator has no mutation for that, and its 200 first seeds pass.
 
 **Cost.** If a writer closes during a move, or its forwarder is paused, the other connections' writes wait for up to 1.2 s after that move. Forwarded writes need format version 5 for the second change.
 

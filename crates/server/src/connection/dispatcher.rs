@@ -8,6 +8,7 @@ use std::future::ready;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_format::VolumeId;
@@ -78,6 +79,8 @@ pub(super) struct Dispatcher<'a> {
     queued_resend_time: Option<Instant>,
     /// On a link: the time at which its first control request was read.
     first_control_request_at: Option<Instant>,
+    /// On a link: whether a peer's clock was read after that time. `None` before the first age request.
+    are_short_stops_known: Option<bool>,
     /// On a link: the result of the age request that precedes the next request.
     forwarded_arrival: Option<Instant>,
     request_count: u64,
@@ -107,6 +110,7 @@ impl<'a> Dispatcher<'a> {
             queue: BTreeMap::new(),
             queued_resend_time: None,
             first_control_request_at: None,
+            are_short_stops_known: None,
             forwarded_arrival: None,
             request_count: 0,
             is_disconnecting: false,
@@ -178,9 +182,16 @@ impl<'a> Dispatcher<'a> {
                 continue;
             }
             backend = match self.role {
-                Role::VolumeClient { binding, .. } => {
+                Role::VolumeClient { binding, is_read_only, .. } => {
                     self.context.runtime.mark_coverage("connection_followed_move");
-                    let mut open = Box::pin(Backend::open_volume(context, binding, &origin, None));
+                    let mut open = Box::pin(async {
+                        let result = Backend::open_volume(context, binding, &origin, None).await;
+                        // An undetected stop would make the writes of the move look newer than they are.
+                        if !is_read_only {
+                            context.write_filter.clock_probes.detect_short_stops().await;
+                        }
+                        result
+                    });
                     self.read_ahead_during(open.as_mut(), ready(()), None).await??.0
                 }
                 Role::Forwarder { volume } => return self.report_release(volume).await,
@@ -300,8 +311,7 @@ impl<'a> Dispatcher<'a> {
                 self.origin.monitor.set_forwarded_resend_time(resend_time);
                 backend.wait_for_lease().await?;
             } else if is_link && let Some(age) = decode_age_request(&request) {
-                let subtract_age = |time: Instant| Instant(time.0.saturating_sub(age));
-                self.forwarded_arrival = self.first_control_request_at.map(subtract_age);
+                self.forwarded_arrival = Box::pin(self.convert_forwarded_age(age)).await;
             } else if self.validate_incoming(&request).await? {
                 return Ok((request, None));
             } else {
@@ -309,6 +319,17 @@ impl<'a> Dispatcher<'a> {
             }
             self.take_incoming().1.send(Ok(encode_control_response(self.context.runtime.now())));
         }
+    }
+
+    /// Returns the arrival time for the `age` of an age request, unless an undetected stop of this
+    /// server's clock could make that too early. Cancel-safe.
+    async fn convert_forwarded_age(&mut self, age: Duration) -> Option<Instant> {
+        let time = self.first_control_request_at?;
+        if self.are_short_stops_known.is_none() {
+            let probes = &self.context.write_filter.clock_probes;
+            self.are_short_stops_known = Some(probes.detect_short_stops().await);
+        }
+        (self.are_short_stops_known == Some(true)).then(|| Instant(time.0.saturating_sub(age)))
     }
 
     /// Returns whether the incoming `request` is valid, and otherwise answers it. Cancel-safe.

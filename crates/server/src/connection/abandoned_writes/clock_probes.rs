@@ -24,6 +24,8 @@ const SHORT_INTERVAL: Duration = Duration::from_millis(250);
 const LONG_INTERVAL: Duration = Duration::from_secs(2);
 /// After this time without a date of the store, a peer's clock can complete a clock check.
 const STORE_DATE_TIMEOUT: Duration = Duration::from_millis(250);
+/// A connection that follows a move waits at most this long for a peer's clock.
+const PEER_CLOCK_TIMEOUT: Duration = Duration::from_millis(250);
 /// A prefetch waits this long, so that it also covers the other writes of a commit.
 const PREFETCH_DELAY: Duration = Duration::from_millis(1);
 /// With that delay, it limits a server to 50 prefetches a second.
@@ -152,6 +154,13 @@ impl ClockProbes {
             result = store.get(&key) => result.map(drop),
             () = check_peers => Ok(()),
         }
+    }
+
+    /// Lets the monitor find the stops so far that are too short for the store's dates, without the delay
+    /// of the periodic samples. Returns whether a peer has answered in time.
+    pub async fn detect_short_stops(&self) -> bool {
+        let runtime = &self.node.runtime;
+        runtime.timeout(PEER_CLOCK_TIMEOUT, self.check_peer_clocks(runtime.now())).await == Ok(true)
     }
 
     /// Reads the peers' clocks. Returns true once the monitor knows the stops between `since` and

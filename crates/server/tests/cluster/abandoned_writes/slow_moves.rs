@@ -8,7 +8,9 @@ use futures::future::{join_all, try_join_all};
 use snapdisk_emulator::{DelayRange, FaultConfig};
 use snapdisk_nbd::Client;
 use snapdisk_store::Operation;
+use tokio::io::AsyncReadExt;
 
+use super::send_writes_and_half_close;
 use crate::harness::*;
 
 const SERVER_COUNT: usize = 3;
@@ -207,4 +209,49 @@ fn stop_of_a_clock_in_a_slow_move_hides_no_abandoned_write() {
             },
         );
     }
+}
+
+/// The next owner does not wait for a connection that has yet to write, so only the ages protect the later write.
+#[test]
+fn short_stop_of_a_forwarders_clock_is_detected_before_its_first_write_follows_a_slow_move() {
+    for step in 0..16 {
+        run_seed(
+            step,
+            SERVER_COUNT,
+            0,
+            |_| {},
+            async |cluster| {
+                let healthy = connect_writers(cluster, &[step as usize % 2]).await.remove(0);
+                let stalled = cluster.connect(2, "v0").await;
+                let abandon_write = async {
+                    let abandoned_write = stalled.write(0, create_block(1));
+                    cluster.sleep(2.0).await;
+                    let later_write = healthy.write(0, create_block(2));
+                    let start = 0.6 + 0.06 * step as f64;
+                    pause_server(cluster, 2, start..start + 0.9, true).await;
+                    later_write.await.unwrap();
+                    abandoned_write.await.ok();
+                };
+                move_slowly(cluster, 3.0, abandon_write).await;
+                let data = healthy.read(0, BLOCK_BYTES).await.unwrap();
+                expect_fresh_block(&data, 2, 1, "an abandoned write replaced a later one");
+            },
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "a move dropped a write that preceded DISC")]
+fn write_before_disc_and_a_half_close_is_applied_after_a_move() {
+    run_cluster(SERVER_COUNT, async |cluster| {
+        let other = cluster.connect_new_volumes(0, 1).await.remove(0);
+        let transmission = cluster.open_export(0, "v0").await.unwrap();
+        other.write(1 << 20, create_block(2)).await.unwrap();
+        cluster.sleep(3.0).await;
+        let send_write = send_writes_and_half_close(transmission, 1, true);
+        let (mut reader, mut replies) = (move_slowly(cluster, 0.3, send_write).await, Vec::new());
+        reader.read_to_end(&mut replies).await.ok();
+        assert!(!replies.is_empty(), "a move dropped a write that preceded DISC");
+        assert_eq!(other.read(0, BLOCK_BYTES).await.unwrap(), create_block(1));
+    });
 }
