@@ -75,11 +75,12 @@ In virtual time (`fleet/slow_servers.rs`), 36 servers with shifting noise, one s
 The 90th percentiles of 18 real servers, for each 5 s, suggest that the limit is not too low. The median server had about 90 ms, so the limit would have been 135 ms. Three servers on one shard
 had 108 to 177 ms for 40 s and then recovered, which by estimate stays below the threshold. The gain of each part of the rule by itself was not measured.
 
-## A test that misses its limit
+## A test that missed its limit
 
-`volumes_leave_a_slow_shard_and_its_servers_return_on_others` passed with this rule alone. At `a5d947fc`, which also has the secondary shard, its volumes still leave within 15 s and its servers return, but the p99 rises
-from 51 to 68 ms, against a limit of 1.25 times. The limit is unchanged, and the test is an expected failure of that one assertion. The cause is not established. Its load is so light that entries need no pacing at first,
-and 68 ms is within one entry interval, so the servers that took the volumes may just exceed the pacer's burst more often. With another activation of the secondary shard, six seeds gave 59 to 70 ms, and two of them met the limit. So the test now runs up to eight.
+`volumes_leave_a_slow_shard_and_its_servers_return_on_others` failed in most seeds, since the p99 of the remaining servers rose from 51 to up to 70 ms. The cause was [the pacer's burst](burst-of-the-pacer.md).
+
+A server that suddenly becomes slow still keeps its volumes for the seconds that the rule needs, and `volumes_leave_a_suddenly_slow_server_within_3_seconds` is expected to fail.
+It is stopped for half of the time and has 300 ms of jitter, and the p99 from 4 to 10 s after the onset is about 800 ms. A faster rule was not tried.
 
 ## Limits
 

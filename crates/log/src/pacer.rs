@@ -9,7 +9,7 @@ use std::time::Duration;
 use snapdisk_runtime::{Instant, TokenBucket};
 
 /// Entries that a server which has been below its rate may send without waiting.
-const BURST_ENTRY_COUNT: u32 = 3;
+const BURST_ENTRY_COUNT: u32 = 6;
 /// Building and sending an entry delays its flushes in proportion to its size. So if entries would
 /// be larger than this, the interval shrinks, to at least half. The entries of 160 busy volumes
 /// are smaller, so up to that load the PUT rate is constant. See `journal/put-rate.md`.

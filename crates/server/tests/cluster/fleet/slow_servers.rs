@@ -43,9 +43,7 @@ fn create_jitter(jitter_ms: u64) -> FaultConfig {
     FaultConfig { jitter: Duration::from_millis(jitter_ms), ..FaultConfig::with_latency(LATENCY) }
 }
 
-/// A known issue: only the last assertion fails, in most seeds. See `journal/slow-servers.md`.
 #[test]
-#[should_panic(expected = "p99 rose from")]
 fn volumes_leave_a_slow_shard_and_its_servers_return_on_others() {
     (1..=8).for_each(check_slow_shard);
 }
