@@ -82,6 +82,9 @@ pub struct MemberStatus {
     /// A server of format version 4 reports none.
     #[serde(default)]
     pub(crate) delays: Option<DelayReport>,
+    /// The volumes that it is acquiring, which `summary` omits. A server of format version 4 reports none.
+    #[serde(default)]
+    pub(crate) acquisition_count: u64,
     pub summary: ServerStatus,
 }
 
@@ -128,6 +131,7 @@ impl ServerRequest for GetStatus {
             uptime: node.runtime.now() - node.started_at,
             load: node.load_meter.get_server_load(),
             delays: Some(node.load_meter.get_delay_report()),
+            acquisition_count: engine.count_running_acquisitions() as u64,
             summary,
         })
     }

@@ -146,6 +146,10 @@ impl Acquirer {
         self.attempts.lock().is_stopped = true;
     }
 
+    pub fn count_attempts(&self) -> usize {
+        self.attempts.lock().running.len()
+    }
+
     /// An attempt that starts afterwards finds the log fenced, and sends no request.
     pub fn fence_if_empty(&self) -> bool {
         let attempts = self.attempts.lock();

@@ -229,6 +229,10 @@ impl Engine {
         *self.0.log.is_unavailable.lock()
     }
 
+    pub fn count_running_acquisitions(&self) -> usize {
+        self.0.acquirer.count_attempts()
+    }
+
     /// Waits for the acquisitions that have started before this call.
     pub async fn wait_for_acquisitions(&self) {
         self.0.acquirer.wait_for_attempts().await;

@@ -208,7 +208,7 @@ impl LoadSampler {
     ) -> Target {
         Target {
             server: member.clone(),
-            volume_count: status.summary.volume_count,
+            volume_count: status.summary.volume_count + status.acquisition_count,
             has_replica_disk: has_replica_disk(&status.summary.replication.unwrap_or_default()),
             log_shard_index: self.node.store.get_shard_index(&get_log_state_key(member.log)),
             load: status.load,

@@ -280,3 +280,24 @@ fn attachment_prefers_the_server_on_its_host() {
         }
     });
 }
+
+/// An acquisition takes longer than dozens of these attachments take to arrive.
+#[test]
+fn burst_of_attachments_is_placed_evenly_without_moves() {
+    for seed in 0..4 {
+        run_seed(seed, 3, 0, configure_large_fleet, async |cluster| {
+            let names = Vec::from_iter((0..120).map(|index| format!("v{index}")));
+            join_all(names.iter().map(|name| cluster.create_volume(name))).await;
+            let attach = async |(index, name): (usize, &String)| {
+                cluster.sleep(0.002 * index as f64).await;
+                let config =
+                    GatewayConfig::new(name, vec![format!("server-{}", index % 3)], "gateway");
+                let network = cluster.network.get_host_network("gateway");
+                NbdGateway::attach(cluster.runtime.clone(), network, config).await.unwrap()
+            };
+            let _gateways = join_all(names.iter().enumerate().map(attach)).await;
+            let counts = list_volume_counts(cluster);
+            assert!(counts.iter().all(|count| (38..=42).contains(count)), "{counts:?}");
+        });
+    }
+}
