@@ -40,6 +40,25 @@ Unfinished:
 A profile of this test showed that each heartbeat of each gateway link scanned all members, for about a seventh of the
 CPU time. The scan now stops at the eighth confirmed member. Its gain was not measured.
 
+### At `a024a49d`
+
+One run of each test, of about 60 and 75 minutes in a test build on a busy host. The longest commit, in seconds, less the absence of its whole replica set:
+
+| Event | Limit | `store` | `replicated` |
+|---|---|---|---|
+| Kill | 3 | 0.9 | 0.6 |
+| Pause | 3 | 2.4 | 2.2 |
+| 15 lost for 8 s | 3 | **3.3** | **4.2** |
+| 5 partitioned for 10 s | 5 | **8.0** | 3.4 |
+| Rolling restart | 1 | 0.4 | 0.3 |
+| Store outage of 30 s | 35, or 1 | 31.5 | **31.1** |
+
+- **The `replicated` outage.** A fleet of 30 servers with a rolling restart and that outage had such a stall in two of seven runs, with two volumes each. The rebalancer was moving all four when the outage began, so this is
+  [the window of a move](pauses-in-an-outage.md#still-open-an-outage-between-the-release-and-the-acquisition). One of them had just reached its target, but its gateway had yet to connect there. The large run's volumes were not identified.
+- **The `replicated` loss.** Its longest commit took 15.4 s, which is the 12 s until the partition and that partition's own 3.4 s, as in [the smaller test](partition-after-the-restart-of-whole-sets.md).
+- **The `store` partition is not diagnosed.** It took 3.0 s with 150 servers of 2 volumes each, and 3.9 s with 40 servers of 40 volumes, both right after a loss. So neither the fleet's size nor each server's load alone causes it.
+  In the large run, commits had taken over 1 s until 2 s before the partition, against 9 s before it in those two.
+
 ## A shared write limit
 
 15 servers with 40 volumes of 2 commits a second, on one shard with `prefix_length` 0, and two consecutive windows of 60 s.

@@ -15,3 +15,7 @@
 **Not changed.** A plain client casts no vote, since it tries only one address. A plain client whose host has vanished counts as connected
 for 10 minutes: it sends what a paused virtual machine with a mounted filesystem sends, which is nothing. `--force` overrides it.
 The expected failures are `plain_client_reaches_its_volume_in_a_partitioned_pair` and `client_of_a_vanished_host_does_not_block_a_deletion`.
+
+**Why neither has a fix.** In the first test, each server has a client of the one volume, and only its owner can serve one, unless the two servers relay requests through the store. An eviction would only swap the sides,
+and would lose the unflushed writes of the client that works. In the second, the server receives nothing for 120 s both from a host that has vanished and from one that is paused or cut off, and returns with its filesystem mounted.
+A deletion that succeeds in the first history destroys the data of the second, so a shorter timeout only moves that boundary.

@@ -65,3 +65,7 @@ epoch that no manifest has. That second ownership protocol was not built.
 
 Those runs were on top of `364fe548`, before the checkpoint scheduler and the secondary shard. Not run: any test after the rebase, the mutation `unconfirmed-offer-counts-as-release`, real processes, a rolling upgrade
 from the previous release, and the cost of the second copy under load.
+
+## Why it is still not merged
+
+It was considered again as a fix for that stall. By the argument above it only shortens the window from three round trips to two, so the expected failure would remain, and it would change a rule of ownership for that.
