@@ -9,7 +9,7 @@ use crate::RequestError;
 
 const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(2);
 /// Exceeds the longest timeout of a small request. An older failure has not been retried.
-const MAX_FAILURE_AGE: Duration = Duration::from_secs(20);
+pub(crate) const MAX_FAILURE_AGE: Duration = Duration::from_secs(20);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A period in which every request to one shard has failed or timed out.

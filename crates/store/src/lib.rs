@@ -17,6 +17,7 @@ mod scheduler;
 mod shard_map;
 mod sharded;
 mod staged_uploads;
+mod stalls;
 mod startup;
 
 pub use self::backend::{

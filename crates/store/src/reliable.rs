@@ -39,6 +39,7 @@ use crate::pacing::{PacingPolicy, UploadPacer};
 use crate::progress::{TransferProgress, run_until_stalled};
 use crate::request_class::RequestClass;
 use crate::scheduler::{Attempt, Priority, ShardScheduler, TransferPermit};
+use crate::stalls::StallTracker;
 use crate::{ETag, Object, Operation, PutCondition, RequestError, StoreBackend};
 
 const MAX_KEYS_PER_DELETE: usize = 1000;
@@ -120,6 +121,8 @@ struct Shared {
     latencies: [Mutex<LatencyTracker>; RequestClass::ALL.len()],
     shards: Vec<ShardScheduler>,
     health: Health,
+    /// For each shard, that of GETs and that of PUTs.
+    stall_trackers: Vec<[StallTracker; 2]>,
     date_observer: Option<Arc<dyn DateObserver>>,
     entry_latency: Mutex<EntryLatency>,
     log_latency: Mutex<log_latency::LogLatency>,
@@ -190,6 +193,7 @@ impl Store {
             entry_latency: Mutex::default(),
             log_latency: Mutex::default(),
             health: Health::new(shard_count),
+            stall_trackers: (0..shard_count).map(|_| Default::default()).collect(),
             date_observer,
             format_version,
             announced_version: AtomicU16::default(),
@@ -311,6 +315,24 @@ impl Store {
     /// Returns the outage of the shard with `shard_index`. A shard that gets no request has none.
     pub fn get_shard_outage(&self, shard_index: usize) -> Option<Outage> {
         self.0.health.get_shard_outage(shard_index, self.0.runtime.now())
+    }
+
+    /// Returns for how long `operation` on the segment or log entry `key` has been stalled, for a
+    /// request that has waited since `waiting_since`. The time in a queue that advances does not
+    /// count, and the failures of earlier requests do.
+    pub fn get_stall_duration(
+        &self,
+        operation: Operation,
+        key: &str,
+        waiting_since: Instant,
+    ) -> Duration {
+        let (now, tracker) =
+            (self.0.runtime.now(), self.get_stall_tracker(self.get_shard_index(key), operation));
+        now - tracker.find_stall_start(key, waiting_since, now)
+    }
+
+    fn get_stall_tracker(&self, shard_index: usize, operation: Operation) -> &StallTracker {
+        &self.0.stall_trackers[shard_index][usize::from(operation == Operation::Put)]
     }
 
     /// Follows the response to a request for `key` that was sent at `sent_at`.
@@ -626,6 +648,10 @@ impl Store {
                 });
             }
             health.record_attempt(shard_index, start, now, failure);
+            if class.is_data_transfer() {
+                let stall_tracker = self.get_stall_tracker(shard_index, operation);
+                stall_tracker.record_attempt(key, start, now, failure.is_some());
+            }
             let (operation, duration) =
                 (operation.get_name(), now - *first_sent_at.get_or_insert(start));
             let Some(error) = failure else {

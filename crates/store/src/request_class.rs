@@ -50,6 +50,10 @@ impl RequestClass {
         }
     }
 
+    pub(crate) fn is_data_transfer(self) -> bool {
+        matches!(self, Self::SegmentWrite | Self::DataRead | Self::BackgroundDataRead)
+    }
+
     pub(crate) fn get_operation(self) -> Operation {
         match self {
             Self::LogStateWrite

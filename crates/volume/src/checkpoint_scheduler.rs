@@ -7,18 +7,17 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdisk_runtime::Runtime;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// The volumes of a slow shard leave the other periodic slots free.
-const PERIODIC_SLOTS_PER_SHARD: usize = 8;
-const PERIODIC_SLOT_COUNT: usize = 12;
-const REQUESTED_SLOT_COUNT: usize = 16;
-const EXCLUSIVE_SLOT_COUNT: usize = 16;
+/// The slots of each class: for the volumes of one shard, and in all. So the volumes of a slow shard
+/// leave some free.
+const SLOT_COUNTS: [(usize, usize); CLASS_COUNT] = [(8, 12), (16, 24), (16, 24)];
+const CLASS_COUNT: usize = 3;
 /// The longest time for which a slot's holder waits for anything but its reads and uploads.
 const IDLE_SLOT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Commits are slowed from this fraction of the backlog's limit on.
@@ -37,26 +36,29 @@ pub(crate) enum CheckpointClass {
 
 pub(crate) struct CheckpointScheduler {
     runtime: Runtime,
-    shards: Vec<Shard>,
-    periodic_slots: SlotQueue,
-    requested_slots: SlotQueue,
-    exclusive_slots: SlotQueue,
-    /// The bytes that the server's logs have stored.
-    logged_bytes: AtomicU64,
+    /// For each shard, the queue of each class.
+    shard_queues: Vec<[SlotQueue; CLASS_COUNT]>,
+    /// The queue of each class, which follows that of the shard.
+    server_queues: [SlotQueue; CLASS_COUNT],
+    log_totals: Mutex<LogTotals>,
     /// The bytes that the logs can store between a checkpoint's due time and its first cache miss.
     backlog_limit_bytes: u64,
 }
 
-struct Shard {
-    periodic_slots: SlotQueue,
-    /// Each volume whose upload has stalled has a clone, until the shard has stored its probe.
-    stalled_uploads: Arc<()>,
+/// What the server's logs have taken from its volumes.
+#[derive(Clone, Copy, Default)]
+struct LogTotals {
+    /// Of the stored entries, which are compressed.
+    logged_bytes: u64,
+    payload_bytes: u64,
+    /// The part of `payload_bytes` from the shards whose periodic checkpoints were waiting.
+    lagging_payload_bytes: u64,
 }
 
 struct SlotQueue {
     slots: Arc<Semaphore>,
-    /// The value of `logged_bytes` at the arrival of each waiter, by sequence number.
-    waiters: Mutex<BTreeMap<u64, u64>>,
+    /// The totals at the arrival of each waiter, by sequence number.
+    waiters: Mutex<BTreeMap<u64, LogTotals>>,
     /// The length of `waiters`, which each commit reads.
     waiter_count: AtomicUsize,
 }
@@ -81,16 +83,16 @@ impl SlotQueue {
         Self { slots, waiters: Mutex::default(), waiter_count: AtomicUsize::new(0) }
     }
 
-    async fn acquire_slot(&self, logged_bytes: u64) -> OwnedSemaphorePermit {
+    async fn acquire_slot(&self, log_totals: LogTotals) -> OwnedSemaphorePermit {
         let _waiter = self.update_waiters(|waiters| {
             let sequence = waiters.last_key_value().map_or(0, |(last, _)| last + 1);
-            waiters.insert(sequence, logged_bytes);
+            waiters.insert(sequence, log_totals);
             Waiter { queue: self, sequence }
         });
         self.slots.clone().acquire_owned().await.expect("the semaphore is never closed")
     }
 
-    fn update_waiters<T>(&self, change: impl FnOnce(&mut BTreeMap<u64, u64>) -> T) -> T {
+    fn update_waiters<T>(&self, change: impl FnOnce(&mut BTreeMap<u64, LogTotals>) -> T) -> T {
         let waiters = &mut *self.waiters.lock();
         let output = change(waiters);
         self.waiter_count.store(waiters.len(), Ordering::Relaxed);
@@ -101,8 +103,8 @@ impl SlotQueue {
         self.waiter_count.load(Ordering::Relaxed) > 0
     }
 
-    /// Returns the value of `logged_bytes` at the arrival of the first waiter.
-    fn find_first_arrival(&self) -> Option<u64> {
+    /// Returns the totals at the arrival of the first waiter.
+    fn find_first_arrival(&self) -> Option<LogTotals> {
         self.has_waiters().then(|| self.waiters.lock().values().next().copied())?
     }
 }
@@ -115,17 +117,12 @@ impl Drop for Waiter<'_> {
 
 impl CheckpointScheduler {
     pub fn new(runtime: Runtime, shard_count: usize, backlog_limit_bytes: u64) -> Self {
-        let create_shard = |_| Shard {
-            periodic_slots: SlotQueue::new(PERIODIC_SLOTS_PER_SHARD),
-            stalled_uploads: Arc::default(),
-        };
+        let create_shard_queues = |_| SLOT_COUNTS.map(|(count, _)| SlotQueue::new(count));
         Self {
             runtime,
-            shards: (0..shard_count).map(create_shard).collect(),
-            periodic_slots: SlotQueue::new(PERIODIC_SLOT_COUNT),
-            requested_slots: SlotQueue::new(REQUESTED_SLOT_COUNT),
-            exclusive_slots: SlotQueue::new(EXCLUSIVE_SLOT_COUNT),
-            logged_bytes: AtomicU64::new(0),
+            shard_queues: (0..shard_count).map(create_shard_queues).collect(),
+            server_queues: SLOT_COUNTS.map(|(_, count)| SlotQueue::new(count)),
+            log_totals: Mutex::default(),
             backlog_limit_bytes,
         }
     }
@@ -139,44 +136,60 @@ impl CheckpointScheduler {
     }
 
     pub fn record_logged_bytes(&self, byte_count: u64) {
-        self.logged_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        self.log_totals.lock().logged_bytes += byte_count;
+    }
+
+    /// Follows the transfer of batches to a log, from a volume on the shard with `shard_index`.
+    pub fn record_payload_bytes(&self, shard_index: usize, byte_count: u64) {
+        let [shard_queue, _] = self.list_queues(shard_index, CheckpointClass::Periodic);
+        let totals = &mut *self.log_totals.lock();
+        totals.payload_bytes += byte_count;
+        totals.lagging_payload_bytes += if shard_queue.has_waiters() { byte_count } else { 0 };
     }
 
     /// Returns the bytes that each volume of a shard may log in a second, or `None` without a limit.
     /// All have the same limit, so it slows the busiest first.
     pub fn find_commit_rate_limit(&self, shard_index: usize) -> Option<f64> {
-        let queues = self.list_periodic_queues(shard_index).into_iter();
-        let first_arrival = queues.filter_map(SlotQueue::find_first_arrival).min()?;
-        let backlog_bytes = self.logged_bytes.load(Ordering::Relaxed).saturating_sub(first_arrival);
-        let fraction = (backlog_bytes as f64 / self.backlog_limit_bytes as f64).min(1.0);
+        let backlog_bytes = self.find_backlog_bytes(shard_index)?;
+        let fraction = (backlog_bytes / self.backlog_limit_bytes as f64).min(1.0);
         let exponent = (fraction - THROTTLE_START_FRACTION) / (1.0 - THROTTLE_START_FRACTION);
         let (max_rate, min_rate) = THROTTLED_BYTES_PER_SECOND;
         (exponent > 0.0).then(|| max_rate * (min_rate / max_rate).powf(exponent))
     }
 
+    /// Returns the bytes logged since the arrival of the first waiter in a queue of the shard. They
+    /// count only from the volumes that such a queue slows, since a limit has no effect on the others.
+    fn find_backlog_bytes(&self, shard_index: usize) -> Option<f64> {
+        let [shard_arrival, server_arrival] = self
+            .list_queues(shard_index, CheckpointClass::Periodic)
+            .map(SlotQueue::find_first_arrival);
+        shard_arrival.or(server_arrival)?;
+        let totals = *self.log_totals.lock();
+        let count_bytes = |arrival: LogTotals| (totals.logged_bytes - arrival.logged_bytes) as f64;
+        let count_lagging_bytes = |arrival: LogTotals| {
+            let lagging_bytes = totals.lagging_payload_bytes - arrival.lagging_payload_bytes;
+            let payload_bytes = totals.payload_bytes - arrival.payload_bytes;
+            count_bytes(arrival) * lagging_bytes as f64 / payload_bytes.max(1) as f64
+        };
+        Some(
+            shard_arrival
+                .map_or(0.0, count_lagging_bytes)
+                .max(server_arrival.map_or(0.0, count_bytes)),
+        )
+    }
+
     /// Returns whether the next periodic checkpoint on a shard would have to wait.
     pub fn are_periodic_slots_exhausted(&self, shard_index: usize) -> bool {
-        let queues = self.list_periodic_queues(shard_index);
+        let queues = self.list_queues(shard_index, CheckpointClass::Periodic);
         queues.iter().any(|queue| queue.slots.available_permits() == 0)
     }
 
     pub fn has_waiters(&self) -> bool {
-        let queues = [&self.periodic_slots, &self.requested_slots, &self.exclusive_slots];
-        let shard_queues = self.shards.iter().map(|shard| &shard.periodic_slots);
-        shard_queues.chain(queues).any(SlotQueue::has_waiters)
+        self.shard_queues.iter().flatten().chain(&self.server_queues).any(SlotQueue::has_waiters)
     }
 
-    /// [`Self::has_stalled_upload`] holds for the shard until the result is dropped.
-    pub fn report_stalled_upload(&self, shard_index: usize) -> impl Drop + Send + use<> {
-        self.shards[shard_index].stalled_uploads.clone()
-    }
-
-    pub fn has_stalled_upload(&self, shard_index: usize) -> bool {
-        Arc::strong_count(&self.shards[shard_index].stalled_uploads) > 1
-    }
-
-    fn list_periodic_queues(&self, shard_index: usize) -> [&SlotQueue; 2] {
-        [&self.shards[shard_index].periodic_slots, &self.periodic_slots]
+    fn list_queues(&self, shard_index: usize, class: CheckpointClass) -> [&SlotQueue; 2] {
+        [&self.shard_queues[shard_index][class as usize], &self.server_queues[class as usize]]
     }
 }
 
@@ -187,17 +200,17 @@ impl CheckpointTicket {
 
     /// Waits for a periodic slot. The caller must not hold the manifest lock, for which calls wait.
     pub async fn acquire_periodic_slot(&self) {
-        self.acquire_from(&self.scheduler.list_periodic_queues(self.shard_index)).await;
+        self.acquire_from(CheckpointClass::Periodic).await;
     }
 
     /// Returns at once if the ticket has a slot.
     pub async fn acquire_slot(&self) {
         if self.permits.lock().is_empty() {
-            let queue = match self.class {
-                CheckpointClass::Exclusive => &self.scheduler.exclusive_slots,
-                _ => &self.scheduler.requested_slots,
+            let class = match self.class {
+                CheckpointClass::Periodic => CheckpointClass::Requested,
+                class => class,
             };
-            self.acquire_from(&[queue]).await;
+            self.acquire_from(class).await;
         }
     }
 
@@ -222,11 +235,11 @@ impl CheckpointTicket {
         future.await
     }
 
-    async fn acquire_from(&self, queues: &[&SlotQueue]) {
+    async fn acquire_from(&self, class: CheckpointClass) {
         let mut permits = Vec::new();
-        for queue in queues {
-            let logged_bytes = self.scheduler.logged_bytes.load(Ordering::Relaxed);
-            permits.push(queue.acquire_slot(logged_bytes).await);
+        for queue in self.scheduler.list_queues(self.shard_index, class) {
+            let log_totals = *self.scheduler.log_totals.lock();
+            permits.push(queue.acquire_slot(log_totals).await);
         }
         *self.permits.lock() = permits;
     }

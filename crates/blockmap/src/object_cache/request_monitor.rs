@@ -10,11 +10,19 @@ use snapdisk_format::block::ObjectBuilder;
 use snapdisk_format::{Location, ObjectId, SegmentId, keys};
 use snapdisk_records::ObjectError;
 use snapdisk_runtime::{Instant, Runtime};
+use snapdisk_store::Operation;
 
-use super::ObjectCache;
 use super::fetch::FetchKind;
+use super::{ObjectCache, Shared};
 
-/// Replaces the caller's timeout for a request to a shard with an outage.
+/// How long a request must have been stalled, by [`snapdisk_store::Store::get_stall_duration`]. That
+/// of reads is the timeout of their first attempt. A cancelled upload costs more.
+const READ_STALL_TIMEOUT: Duration = Duration::from_secs(2);
+const UPLOAD_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The request itself must have waited for this fraction of its timeout, since the rest can be due to
+/// the failures of other keys.
+const OWN_WAIT_DIVISOR: u32 = 8;
+/// Replaces both timeouts on a shard with an outage.
 const OUTAGE_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,17 +72,41 @@ impl ObjectCache {
         Self { monitor: Some(Arc::default()), ..self.clone() }
     }
 
-    /// Returns the oldest pending request of this view, if none has ended within `timeout`.
-    pub fn find_stalled_request(&self, timeout: Duration) -> Option<StoreRequest> {
+    /// Returns the oldest pending request of this view if it is stalled, and none has ended meanwhile.
+    /// `timeout_factor` multiplies the timeouts.
+    pub fn find_stalled_request(&self, timeout_factor: u32) -> Option<StoreRequest> {
         let (request, progress_at) = {
             let state = self.monitor.as_ref()?.0.lock();
             (*state.pending.first_key_value()?.1, state.progress_at)
         };
-        let (duration, store) = (self.shared.runtime.now() - progress_at, &self.shared.store);
-        let has_outage =
-            || store.get_shard_outage(store.get_shard_index(&request.get_key())).is_some();
-        (duration >= timeout || (duration >= OUTAGE_STALL_TIMEOUT && has_outage()))
-            .then_some(request)
+        self.is_stalled(request, progress_at, timeout_factor).then_some(request)
+    }
+
+    /// Returns whether the shard of `segment` has long failed all uploads of segments.
+    pub fn are_uploads_stalled(&self, segment: SegmentId) -> bool {
+        let (key, Shared { runtime, store, .. }) =
+            (StoreRequest::Upload(segment).get_key(), &*self.shared);
+        store.get_stall_duration(Operation::Put, &key, runtime.now()) >= UPLOAD_STALL_TIMEOUT
+            || store.get_shard_outage(store.get_shard_index(&key)).is_some()
+    }
+
+    fn is_stalled(
+        &self,
+        request: StoreRequest,
+        waiting_since: Instant,
+        timeout_factor: u32,
+    ) -> bool {
+        let (key, Shared { runtime, store, .. }) = (request.get_key(), &*self.shared);
+        let (operation, timeout) = match request {
+            StoreRequest::Read(_) => (Operation::Get, READ_STALL_TIMEOUT),
+            StoreRequest::Upload(_) => (Operation::Put, UPLOAD_STALL_TIMEOUT),
+        };
+        let (timeout, duration) =
+            (timeout.saturating_mul(timeout_factor), runtime.now() - waiting_since);
+        let has_outage = || store.get_shard_outage(store.get_shard_index(&key)).is_some();
+        (duration >= timeout / OWN_WAIT_DIVISOR
+            && store.get_stall_duration(operation, &key, waiting_since) >= timeout)
+            || (duration >= OUTAGE_STALL_TIMEOUT && has_outage())
     }
 
     /// Returns whether another volume waits for memory that the checkpoint of this view's volume holds.

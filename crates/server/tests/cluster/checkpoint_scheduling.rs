@@ -1,5 +1,7 @@
 //! The checkpoints of a server with many volumes, under overload and beside failing requests.
 
+mod slow_shards;
+
 use std::cell::Cell;
 use std::time::Duration;
 

@@ -22,8 +22,6 @@ use super::state::State;
 use crate::checkpoint_scheduler::{CheckpointClass, CheckpointTicket};
 use crate::context::Context;
 
-/// It doubles with each attempt, so that a checkpoint also completes on a slow store.
-const INITIAL_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Between two attempts to copy an evicted batch that the replica has not supplied.
 const REPLICA_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -72,13 +70,17 @@ impl Volume {
         let object_cache = object_cache.assign_volume(self.0.id).set_upload_caching(is_cached);
         let needs_slot =
             !relocation.items.is_empty() || self.0.state.read(State::needs_checkpoint_slot);
-        let (mut stall_timeout, mut has_probed) = (INITIAL_STALL_TIMEOUT, false);
+        // The timeouts double with each attempt, so that a checkpoint also completes on a slow store.
+        let (mut timeout_factor, mut has_probed) = (1_u32, false);
         loop {
             if needs_slot {
                 ticket.acquire_slot().await;
             }
             // Otherwise each volume of a failed shard would hold a slot until its own stall.
-            if !has_probed && scheduler.has_stalled_upload(self.0.shard_index) {
+            if !has_probed
+                && scheduler.has_waiters()
+                && object_cache.are_uploads_stalled(self.0.state.read(State::peek_next_segment))
+            {
                 if self.0.context.store.get_shard_outage(self.0.shard_index).is_some() {
                     ticket.release_slot();
                 }
@@ -110,19 +112,16 @@ impl Volume {
             let request = tokio::select! {
                 biased;
                 result = runtime.spawn_background_until(queued_at + low_priority_duration, attempt) => return result,
-                request = self.wait_for_blocking_stall(&view, stall_timeout) => request,
+                request = self.wait_for_blocking_stall(&view, timeout_factor) => request,
             };
             runtime.mark_coverage("stalled_checkpoint_cancelled");
             ticket.release_slot();
             has_probed = matches!(request, StoreRequest::Upload(_));
             match request {
                 StoreRequest::Read(location) => object_cache.probe_read(location).await,
-                StoreRequest::Upload(_) => {
-                    let _report = scheduler.report_stalled_upload(self.0.shard_index);
-                    self.probe_upload(&object_cache).await?;
-                }
+                StoreRequest::Upload(_) => self.probe_upload(&object_cache).await?,
             }
-            stall_timeout = stall_timeout.saturating_mul(2);
+            timeout_factor = timeout_factor.saturating_mul(2);
         }
     }
 
@@ -131,11 +130,15 @@ impl Volume {
     }
 
     /// Returns a stalled request of `view`, once another checkpoint waits for a slot or for memory.
-    async fn wait_for_blocking_stall(&self, view: &ObjectCache, timeout: Duration) -> StoreRequest {
+    async fn wait_for_blocking_stall(
+        &self,
+        view: &ObjectCache,
+        timeout_factor: u32,
+    ) -> StoreRequest {
         let Context { runtime, checkpoint_scheduler, .. } = &*self.0.context;
         loop {
             runtime.sleep(STALL_CHECK_INTERVAL).await;
-            if let Some(request) = view.find_stalled_request(timeout)
+            if let Some(request) = view.find_stalled_request(timeout_factor)
                 && (checkpoint_scheduler.has_waiters() || view.is_checkpoint_memory_awaited())
             {
                 return request;

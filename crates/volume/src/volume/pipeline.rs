@@ -40,6 +40,7 @@ impl RecordSource for Shared {
             let batches = state.take_batches(number);
             let byte_count = batches.iter().map(LogBatch::get_inline_bytes).sum();
             *self.last_logged_batches.lock() = LoggedBatches { taken_at, byte_count };
+            self.context.checkpoint_scheduler.record_payload_bytes(self.shard_index, byte_count);
             batches
         });
         self.commit_times.lock().measure_batches(enqueued_at, &batches);

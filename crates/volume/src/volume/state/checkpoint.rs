@@ -161,6 +161,10 @@ impl State {
         }
     }
 
+    pub fn peek_next_segment(&self) -> SegmentId {
+        self.next_segment
+    }
+
     pub fn allocate_segment(&mut self) -> SegmentId {
         let segment = self.next_segment;
         self.next_segment.position.sequence += 1;
