@@ -96,7 +96,8 @@ Each was turned off in a temporary build, with all others on. Unless a row says 
 | Throttle | Bytes that checkpoints fetch, beside segment PUTs of 2 s | 235 MiB | Below 10 MiB |
 
 The priority of cache writes, the read buffer's budget and the cancellation were not measured singly. `concurrent_checkpoints_stay_within_the_memory_limit` and `outage_of_one_shard_stops_no_checkpoint_on_another`
-failed before this work, but pass with the read buffer's budget and the cancellation, respectively, turned off.
+failed before this work, but pass with the read buffer's budget and the cancellation, respectively, turned off. The slots alone bound the first one's memory, and the second one's failing checkpoints are too small to fill the budget.
+Two later tests fail without those safeguards: `checkpoints_that_wait_for_a_segment_hold_a_bounded_number_of_blocks`, with 56 MiB instead of at most 20, and `large_checkpoints_of_a_failed_shard_return_their_memory`.
 
 ## Cost at the reference load
 

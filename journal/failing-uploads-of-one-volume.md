@@ -16,4 +16,4 @@
 
 **Test.** `failing_segment_uploads_delay_no_commit_of_another_volume`.
 
-**Cost.** On a congested shard, up to four volumes of a server can each have one PUT beyond the limit. A fifth failing volume still counts as congestion.
+**Cost.** On a congested shard, up to four volumes of a server can each have one PUT beyond the limit. A fifth failing volume still counts as congestion. The rule was later [extended to all requests](failing-requests-of-one-volume.md).

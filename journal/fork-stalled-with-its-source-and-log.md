@@ -10,7 +10,7 @@
 | Forks that were moved at about its start | 3 or 4 of 12 did, all of which had just reached such a server |
 | Volumes that are no forks | They left after about 3.7 s |
 
-**Test.** `fork_leaves_the_shard_that_has_its_source_and_its_log` is an expected failure, so far only in commit `c722bf1c`. Volumes without a source leave the same server in time.
+**Test.** `fork_leaves_the_shard_that_has_its_source_and_its_log` is an expected failure. Volumes without a source leave the same server in time.
 
 **Not built: a release with a spill.** A spill needs only the volume's own shard, and a [CAS by the target](pause-of-a-move.md) could carry one. Three things stand in the way:
 

@@ -102,7 +102,7 @@ impl Context {
         Self {
             creator,
             store: store.limit_retries(),
-            object_cache: (object_cache.limit_requests(request_limiter.clone()))
+            object_cache: (object_cache.limit_retries().limit_requests(request_limiter.clone()))
                 .enlarge_batches()
                 .set_upload_caching(false),
             locations: Locations::new(runtime.clone(), connector),

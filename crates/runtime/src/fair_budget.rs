@@ -34,6 +34,12 @@ pub struct FairPermit {
     sequence: Option<u64>,
 }
 
+/// Until it is dropped, its budget can grant further bytes in place of those of an unused permit.
+pub struct BudgetExtension {
+    budget: FairBudget,
+    length: u64,
+}
+
 #[derive(Default)]
 struct State {
     capacity_bytes: u64,
@@ -42,6 +48,8 @@ struct State {
     /// Includes `used_reserve_bytes`.
     used_bytes: u64,
     used_reserve_bytes: u64,
+    /// The sum of all [`BudgetExtension`]s.
+    extension_bytes: u64,
     last_sequence: u64,
     /// Only those that hold bytes or wait.
     tenants: BTreeMap<TenantId, Tenant>,
@@ -132,10 +140,19 @@ impl FairBudget {
         is_granted.then(|| FairPermit { budget: self.clone(), tenant, length, sequence: None })
     }
 
+    /// For a caller that has freed `length` bytes of a permit, but cannot drop it.
+    pub fn extend_capacity(&self, length: u32) -> BudgetExtension {
+        let mut state = self.0.lock();
+        let length = state.capacity_bytes.min(length.into());
+        state.extension_bytes += length;
+        grant_waiters(state);
+        BudgetExtension { budget: self.clone(), length }
+    }
+
     /// Returns whether a request waits, or the capacity is in use.
     pub fn is_exhausted(&self) -> bool {
         let state = self.0.lock();
-        !state.queue.is_empty() || state.used_bytes >= state.capacity_bytes
+        !state.queue.is_empty() || state.used_bytes >= state.capacity_bytes + state.extension_bytes
     }
 
     /// Returns whether `tenant` holds bytes while another one waits.
@@ -179,7 +196,8 @@ impl State {
     fn has_space(&self, pool: Pool, held_bytes: u64, length: u64) -> bool {
         if pool == Pool::Capacity {
             let headroom_bytes = if held_bytes == 0 { 0 } else { self.headroom_bytes };
-            let used_bytes = self.used_bytes - self.used_reserve_bytes;
+            let used_bytes =
+                (self.used_bytes - self.used_reserve_bytes).saturating_sub(self.extension_bytes);
             if self.has_memory_pressure && used_bytes > 0 {
                 let free_bytes = (self.capacity_bytes - headroom_bytes) / MEMORY_PRESSURE_DIVISOR;
                 return used_bytes + length <= free_bytes;
@@ -250,6 +268,19 @@ impl State {
             self.tenants.remove(&id);
         }
         result
+    }
+}
+
+impl Drop for BudgetExtension {
+    fn drop(&mut self) {
+        self.budget.0.lock().extension_bytes -= self.length;
+    }
+}
+
+impl FairPermit {
+    /// Returns whether another tenant waits for this permit's budget.
+    pub fn is_blocking_others(&self) -> bool {
+        self.budget.is_blocked_by(self.tenant)
     }
 }
 

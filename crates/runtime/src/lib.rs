@@ -28,7 +28,7 @@ pub use clock_drift::{add_max_clock_drift, get_max_clock_drift};
 pub use disk::Disk;
 pub use durable_file::{DurableFile, SECTOR_BYTES, SectorWrite};
 pub use event_counter::EventCounter;
-pub use fair_budget::{FairBudget, FairPermit, MEMORY_PRESSURE_DIVISOR, TenantId};
+pub use fair_budget::{BudgetExtension, FairBudget, FairPermit, MEMORY_PRESSURE_DIVISOR, TenantId};
 pub use inline_tasks::InlineTasks;
 pub use inline_wake::{BatchLimiter, InlinePoller, run_with_inline_wakes};
 pub use network::{

@@ -154,6 +154,21 @@ impl Runtime {
         }
     }
 
+    /// Awaits `future`, and drops `guard` once it has completed or after `duration`.
+    pub async fn hold_until_timeout<T>(
+        &self,
+        guard: impl Sized,
+        duration: Duration,
+        future: impl Future<Output = T>,
+    ) -> T {
+        let mut future = std::pin::pin!(future);
+        if let Ok(output) = self.timeout(duration, &mut future).await {
+            return output;
+        }
+        drop(guard);
+        future.await
+    }
+
     /// Sleeps for 7/8 of `interval` or more, and at most for `interval`. Use it for periodic work: the
     /// deadlines are aligned, so that many tasks of one thread share few wake-ups.
     pub fn sleep_aligned(&self, interval: Duration) -> BoxFuture<'static, ()> {

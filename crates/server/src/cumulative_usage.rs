@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, CumulativeIo, CumulativeUsage, Page, PageRequest, VolumeFilter};
-use snapdisk_catalog::{get_label_values, list_filtered_index_page, read_listed_manifest};
+use snapdisk_catalog::{get_label_values, list_filtered_index_page};
 use snapdisk_cluster::{Cluster, Node, Peers, ServerRequest};
 use snapdisk_format::catalog::IndexEntry;
 use snapdisk_format::manifest::{IoTotals, Manifest};
@@ -15,6 +15,7 @@ use snapdisk_records::{ObjectError, read_manifest};
 use tokio::sync::Semaphore;
 
 use crate::distribution::RequestDistributor;
+use crate::listing::read_manifest_for_page;
 
 /// For all requests of one server. Each holds a segment table and the listing of a volume's segments.
 const MAX_CONCURRENT_MEASUREMENTS: usize = 64;
@@ -110,7 +111,7 @@ impl UsageReporter {
         let (name, id) = (entry.name.clone(), entry.volume.to_string());
         let mut usage = CumulativeUsage { name, id, ..CumulativeUsage::default() };
         let measure = async {
-            let Some(manifest) = read_listed_manifest(&self.node.store, entry).await? else {
+            let Some(manifest) = read_manifest_for_page(&self.node, entry).await? else {
                 return Ok(false);
             };
             (usage.tenant, usage.labels) = (manifest.tenant.clone(), get_label_values(&manifest));

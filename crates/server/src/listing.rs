@@ -1,6 +1,8 @@
 //! The list of volumes. It takes one GET for each volume, so all members share those of a page.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
@@ -9,6 +11,8 @@ use snapdisk_catalog::{get_label_values, list_filtered_index_page, read_listed_m
 use snapdisk_cluster::durability::encode_durability;
 use snapdisk_cluster::{Cluster, Node, ServerRequest};
 use snapdisk_format::catalog::IndexEntry;
+use snapdisk_format::keys::get_manifest_key;
+use snapdisk_format::manifest::Manifest;
 use snapdisk_records::ObjectError;
 use tokio::sync::Semaphore;
 
@@ -20,6 +24,9 @@ const MAX_CONCURRENT_READS: usize = 200;
 const VOLUMES_PER_BATCH: usize = 50;
 /// One more than the reads allow, so that a member has work while a response is in transit.
 const CONCURRENT_BATCHES_PER_MEMBER: usize = MAX_CONCURRENT_READS / VOLUMES_PER_BATCH + 1;
+/// A volume whose manifest the store fails to serve, unlike other objects, is listed with a problem
+/// after a multiple of this.
+const MANIFEST_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SummarizeVolumes(Vec<IndexEntry>);
@@ -96,7 +103,7 @@ impl VolumeLister {
         entry: &IndexEntry,
     ) -> Result<Option<VolumeSummary>, ApiError> {
         let _permit = self.read_permits.acquire().await;
-        match read_listed_manifest(&self.node.store, entry).await {
+        match read_manifest_for_page(&self.node, entry).await {
             Ok(manifest) => Ok(manifest.map(|manifest| VolumeSummary {
                 snapshot_count: manifest.iterate_visible_snapshots().count() as u64,
                 labels: get_label_values(&manifest),
@@ -115,6 +122,24 @@ impl VolumeLister {
                 problem: Some(error.to_string()),
                 ..VolumeSummary::default()
             })),
+        }
+    }
+}
+
+/// Like [`read_listed_manifest`], but a volume whose records fail does not delay its page for long.
+pub(crate) async fn read_manifest_for_page(
+    node: &Node,
+    entry: &IndexEntry,
+) -> Result<Option<Manifest>, ObjectError> {
+    let (store, key) = (node.store.limit_retries(), get_manifest_key(entry.volume));
+    let (mut read, mut timeout) = (pin!(read_listed_manifest(&store, entry)), Duration::ZERO);
+    loop {
+        if let Ok(result) = node.runtime.timeout(MANIFEST_TIMEOUT, &mut read).await {
+            return result;
+        }
+        timeout += MANIFEST_TIMEOUT;
+        if store.are_volume_records_failing(&key) {
+            return Err(ObjectError::TimedOut { key, timeout });
         }
     }
 }

@@ -20,6 +20,10 @@ pub enum Operation {
 }
 
 impl Operation {
+    pub(crate) fn is_write(self) -> bool {
+        matches!(self, Self::Put | Self::Delete)
+    }
+
     pub const ALL: [Self; 4] = [Self::Get, Self::Put, Self::List, Self::Delete];
 
     pub fn get_name(self) -> &'static str {

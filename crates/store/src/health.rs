@@ -87,6 +87,14 @@ impl Health {
             .then(|| Outage { duration: now - *since, last_error: last_error.clone() })
     }
 
+    /// Returns whether the shard with `shard_index` has an outage, and no other has just served a request.
+    pub(crate) fn is_whole_store_down(&self, shard_index: usize, now: Instant) -> bool {
+        let is_serving = |shard: &Mutex<ShardHealth>| {
+            shard.lock().last_success_at.is_some_and(|time| now < time + MIN_OUTAGE_DURATION)
+        };
+        self.get_shard_outage(shard_index, now).is_some() && !self.shards.iter().any(is_serving)
+    }
+
     /// Returns when any shard last served or throttled a request.
     pub(crate) fn get_last_response_time(&self) -> Option<Instant> {
         let get_time = |shard: &Mutex<ShardHealth>| {

@@ -217,8 +217,8 @@ impl Store {
         Self(self.0.clone(), options)
     }
 
-    /// Returns a view whose requests end with an error if they keep failing outside an outage. A
-    /// failed write may still take effect.
+    /// Returns a view whose requests end with an error if they keep failing outside an outage of
+    /// all shards. A failed write may still take effect.
     pub fn limit_retries(&self) -> Self {
         Self(self.0.clone(), ViewOptions { retry_limit: Some(Arc::default()), ..self.1.clone() })
     }
@@ -329,6 +329,13 @@ impl Store {
         let (now, tracker) =
             (self.0.runtime.now(), self.get_stall_tracker(self.get_shard_index(key), operation));
         now - tracker.find_stall_start(key, waiting_since, now)
+    }
+
+    /// Returns whether the reads of records of the volume of `key` keep failing while its shard
+    /// serves others.
+    pub fn are_volume_records_failing(&self, key: &str) -> bool {
+        let failing_volumes = &self.get_shard(key).failing_volumes;
+        failing_volumes.track_request(RequestClass::MetadataRead, Operation::Get, key).is_isolated()
     }
 
     fn get_stall_tracker(&self, shard_index: usize, operation: Operation) -> &StallTracker {
@@ -593,28 +600,38 @@ impl Store {
         let mut backoff = Backoff::new(INITIAL_BACKOFF, MAX_THROTTLED_BACKOFF);
         let (mut first_sent_at, mut first_rejected_at, mut has_warned) = (None, None, false);
         let (mut failing_since, mut permit, mut needs_breaker) = (None, None, false);
-        let is_segment_upload = class == RequestClass::SegmentWrite;
-        let mut tracker =
-            shard.failing_uploads.track_request(is_segment_upload, request.operation, key);
+        let mut tracker = shard.failing_volumes.track_request(class, operation, key);
         loop {
             let timeout = base_timeout * 2_u32.pow((retry_count / 2).min(3));
             // Queueing must not count towards the timeout: under overload, every request would be
             // cancelled just after it was sent.
             let priority = self.get_priority(class);
             permit.take_if(|_| tracker.is_isolated());
-            let turn = tracker.wait_for_turn().await;
+            // A request with a limit must not exceed it behind the timeouts of the volume's others.
+            let turn = tracker.wait_for_turn(runtime, self.1.retry_limit.is_some()).await;
             if turn.is_none() {
-                permit = Some(shard.acquire_permit(priority, permit).await);
+                permit = tokio::select! {
+                    biased;
+                    permit = shard.acquire_permit(priority, permit) => Some(permit),
+                    () = tracker.wait_for_trial(runtime), if retry_count == 0 => None,
+                };
                 if tracker.is_isolated() {
                     continue;
                 }
             }
-            if needs_breaker {
-                shard.wait_for_retry(priority, operation, size_bytes).await;
-            }
-            let transfer = match first_transfer.take() {
-                None => shard.admit_transfer(priority, operation, size_bytes).await,
-                transfer => transfer,
+            let admission = async {
+                if needs_breaker {
+                    shard.wait_for_retry(priority, operation, size_bytes).await;
+                }
+                match first_transfer.take() {
+                    None => shard.admit_transfer(priority, operation, size_bytes).await,
+                    transfer => transfer,
+                }
+            };
+            let transfer = tokio::select! {
+                biased;
+                transfer = admission => transfer,
+                never = tracker.limit_permit(runtime, &mut permit) => match never {},
             };
             // A whole object may be large too.
             let progress =
@@ -625,7 +642,11 @@ impl Store {
             let start = runtime.now();
             let first_copy = FirstCopy { transfer: transfer.as_ref(), progress: progress.as_ref() };
             let copies = self.send_with_hedges(request, priority, base_timeout, first_copy, &send);
-            let result = run_until_stalled(runtime, progress.as_ref(), timeout, copies).await;
+            let result = tokio::select! {
+                biased;
+                result = run_until_stalled(runtime, progress.as_ref(), timeout, copies) => result,
+                never = tracker.limit_permit(runtime, &mut permit) => match never {},
+            };
             if let Some(transfer) = transfer.filter(|_| !matches!(result, Ok(Err(_)))) {
                 transfer.record_throughput(result.is_err());
             }
@@ -634,10 +655,17 @@ impl Store {
             });
             let (now, failure) = (runtime.now(), get_failure(&result));
             let is_slow = now - start > base_timeout / SLOW_ATTEMPT_DIVISOR;
-            tracker.record_attempt(start, now, failure.is_some());
-            if tracker.is_isolated() {
+            // A rejected read must report its error after the rejection timeout.
+            needs_breaker = failure.is_some_and(|it| it.is_transient() || request.is_part_of_write);
+            if failure.is_none() {
+                tracker.record_success(now);
+            } else if needs_breaker {
+                tracker.record_failure(start);
+            }
+            if failure.is_some() && tracker.is_isolated() {
                 permit = None;
             } else {
+                health.record_attempt(shard_index, start, now, failure);
                 shard.record_attempt(Attempt {
                     priority,
                     operation,
@@ -647,7 +675,6 @@ impl Store {
                     size_bytes,
                 });
             }
-            health.record_attempt(shard_index, start, now, failure);
             if class.is_data_transfer() {
                 let stall_tracker = self.get_stall_tracker(shard_index, operation);
                 stall_tracker.record_attempt(key, start, now, failure.is_some());
@@ -679,7 +706,7 @@ impl Store {
                 }
             }
             if let Some(limit) = &self.1.retry_limit {
-                if health.get_outage(now).is_some() {
+                if health.is_whole_store_down(shard_index, now) {
                     failing_since = None;
                 } else if limit.check_expiry(*failing_since.get_or_insert(now), now) {
                     return result;
@@ -702,8 +729,6 @@ impl Store {
                 _ => MAX_THROTTLED_BACKOFF,
             };
             runtime.sleep(runtime.random_duration(backoff.take_delay().min(max_backoff))).await;
-            // A rejected read must report its error after the rejection timeout.
-            needs_breaker = error.is_transient() || request.is_part_of_write;
             retry_count = retry_count.saturating_add(1);
         }
     }

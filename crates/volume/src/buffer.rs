@@ -174,6 +174,11 @@ impl WriteBuffer {
         }
     }
 
+    /// Reports whether a request waits although its volume is within its share.
+    pub(crate) fn is_exhausted(&self, class: Durability) -> bool {
+        *self.0.blockers[class as usize].lock() == Blockers::AllVolumes
+    }
+
     pub(crate) async fn wait_until_blocked_by(&self, class: Durability, volume: VolumeId) {
         loop {
             let notified = self.get_signal(volume).notified();

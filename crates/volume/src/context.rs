@@ -51,6 +51,8 @@ pub(crate) struct Context {
     pub encoder_slots: Semaphore,
     /// Lets one urgent bulk batch at a time be encoded beside those on the background threads.
     pub auxiliary_encoder_slot: Semaphore,
+    /// Lets one batch whose upload has stalled use a log at a time.
+    pub stalled_batch_slot: Arc<Semaphore>,
     /// Bounds the records that reads of evicted batches have loaded from the replica disk.
     pub evicted_read_slots: FairBudget,
     pub checkpoint_scheduler: Arc<CheckpointScheduler>,
@@ -110,6 +112,7 @@ impl Context {
             stream_window: StreamWindow::new(config.max_inline_batch_bytes),
             encoder_slots: Semaphore::new(ENCODER_SLOT_COUNT),
             auxiliary_encoder_slot: Semaphore::new(1),
+            stalled_batch_slot: Arc::new(Semaphore::new(1)),
             evicted_read_slots: FairBudget::new(EVICTED_READ_SLOT_COUNT),
             checkpoint_scheduler,
             dirty_block_total: Arc::new(DirtyBlockTotal::new(config.dirty_block_budget)),

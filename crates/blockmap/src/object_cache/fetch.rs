@@ -28,7 +28,7 @@ pub(super) const MAX_GET_BYTES: u32 = 4 << 20;
 pub(super) const MAX_GAP_BYTES: u64 = 32 << 10;
 /// A GET counts as at least this long against a budget, which bounds the number of connections.
 pub(super) const MIN_GET_WEIGHT: u32 = 256 << 10;
-/// A GET that keeps failing keeps its permit.
+/// A GET that keeps failing keeps its permit for a few seconds.
 const HEADROOM_BYTES: u32 = MAX_GET_BYTES;
 /// Of the reads of a rejected object, one sends a GET in each such period. The store's client retries
 /// that GET for as long.
@@ -40,7 +40,9 @@ pub trait ExtentSource: Send + Sync {
     fn read_extent(&self, extent: Location) -> BoxFuture<'_, Result<Bytes, ObjectError>>;
 }
 
-pub(super) type PendingFetch = Shared<Task<Result<Extent, ObjectError>>>;
+/// `None` if the GET has stalled and returned its budget. See [`ObjectCache::repeat_stalled_fetch`].
+pub(super) type FetchResult = Result<Option<Extent>, ObjectError>;
+pub(super) type PendingFetch = Shared<Task<FetchResult>>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum FetchKind {
@@ -195,8 +197,9 @@ impl ObjectCache {
         }
         let object_cache = self.clone();
         let task = self.shared.runtime.spawn(async move {
-            let result = object_cache.get_shared_extent(extent, kind).await;
-            if let Ok(fetched) = &result {
+            let get = object_cache.get_shared_extent(extent, kind);
+            let result = object_cache.cancel_blocking_get(extent, &permit, get).await;
+            if let Ok(Some(fetched)) = &result {
                 if kind == FetchKind::LogWindow {
                     object_cache.cache_log_window(fetched.clone());
                 } else if kind == FetchKind::Scan

@@ -7,11 +7,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use snapdisk_format::{BLOCK_SIZE, Location, ObjectId, keys};
-use snapdisk_records::ObjectError;
 use snapdisk_runtime::TenantId;
 
 use super::extent::{Extent, contains_location};
-use super::fetch::FetchKind;
+use super::fetch::{FetchKind, FetchResult};
 use super::{CachePolicy, ObjectCache};
 
 const WINDOW_STRIDE_BYTES: u32 = 1 << 20;
@@ -89,10 +88,7 @@ impl ObjectCache {
     }
 
     /// Returns bytes that contain `extent`, a part of a log entry that a checkpoint has missed.
-    pub(super) async fn fetch_logged_extent(
-        &self,
-        extent: Location,
-    ) -> Result<Extent, ObjectError> {
+    pub(super) async fn fetch_logged_extent(&self, extent: Location) -> FetchResult {
         let shared = &self.shared;
         let window = shared.log_windows.lock().record_miss(extent, self.tenant);
         let permit = self.reserve_unshared_fetch(window.unwrap_or(extent)).await;
@@ -106,19 +102,24 @@ impl ObjectCache {
             return fetch.await;
         }
         if let Some(cached) = shared.memory.find_extent(extent) {
-            return Ok(cached);
+            return Ok(Some(cached));
         }
         if let Some(disk) = &shared.disk
             && let Some(address) = disk.find_address(extent)
             && let Some(cached) = disk.read_extent(address, extent).await
         {
-            return Ok(cached);
+            return Ok(Some(cached));
         }
-        let Some(window) = window else { return self.get_extent(extent, FetchKind::Demand).await };
+        let Some(window) = window else {
+            let get = self.get_extent(extent, FetchKind::Demand);
+            return self.cancel_blocking_get(extent, &permit, get).await;
+        };
         shared.runtime.mark_coverage("log_window_fetched");
         let view = Self { policy: CachePolicy::ReadAndFill, ..self.clone() };
         let fetched = view.start_fetch(window, FetchKind::LogWindow, permit).await?;
-        shared.log_windows.lock().record_fetch(window, fetched.location.length);
+        if let Some(fetched) = &fetched {
+            shared.log_windows.lock().record_fetch(window, fetched.location.length);
+        }
         Ok(fetched)
     }
 

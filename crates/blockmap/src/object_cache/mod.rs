@@ -20,6 +20,7 @@ mod prefetch;
 mod read;
 mod read_chunks;
 mod request_monitor;
+mod stalled_fetches;
 mod statistics;
 #[cfg(test)]
 mod tests;

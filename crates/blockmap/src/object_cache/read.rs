@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::Either;
+use futures::future::{Either, ready};
 use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -15,7 +15,9 @@ use snapdisk_records::ObjectError;
 
 use super::disk::DiskCache;
 use super::extent::{Extent, contains_location};
-use super::fetch::{FetchKind, MAX_GAP_BYTES, find_copy_key, get_fetch_weight, plan_request};
+use super::fetch::{
+    FetchKind, FetchResult, MAX_GAP_BYTES, find_copy_key, get_fetch_weight, plan_request,
+};
 use super::{ObjectCache, StoreRequest, WorkMeter};
 
 /// A read of more blocks is part of a scan, and its blocks do not enter the block cache.
@@ -185,7 +187,7 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
             let locations = rest.iter().map(|item| item.0);
             let (count, fetch) = if let Some((extent, fetch)) = find_pending(first) {
                 let count = locations.take_while(|&next| contains_location(extent, next)).count();
-                (count, Either::Left(fetch))
+                (count, Either::Left(object_cache.repeat_stalled_fetch(extent, fetch)))
             } else {
                 source = ReadSource::Store;
                 let unrequested = locations.take_while(|&next| find_pending(next).is_none());
@@ -443,6 +445,11 @@ impl ObjectCache {
     }
 
     pub(super) async fn fetch_on_demand(&self, extent: Location) -> Result<Extent, ObjectError> {
+        let result = self.try_fetch(extent).await;
+        self.repeat_stalled_fetch(extent, ready(result)).await
+    }
+
+    pub(super) async fn try_fetch(&self, extent: Location) -> FetchResult {
         let weight = get_fetch_weight(extent);
         if !self.can_fill_caches() {
             if let Some(limiter) = &self.request_limiter {
@@ -450,15 +457,16 @@ impl ObjectCache {
             }
             // An outage of another store must not use up the budget of checkpoints.
             if self.extent_source.is_some() {
-                return self.get_extent(extent, FetchKind::Demand).await;
+                return self.get_extent(extent, FetchKind::Demand).await.map(Some);
             }
             if self.can_share_log_window(extent) {
                 return self.fetch_logged_extent(extent).boxed().await;
             }
             // These reads are background work, which must not queue ahead of clients.
-            let _permit = self.reserve_unshared_fetch(extent).await;
+            let permit = self.reserve_unshared_fetch(extent).await;
             self.pace_transfer(extent.length).await;
-            return self.get_extent(extent, FetchKind::Demand).await;
+            let get = self.get_extent(extent, FetchKind::Demand);
+            return self.cancel_blocking_get(extent, &permit, get).await;
         }
         let is_probe = self.check_rejection(extent.object).await?;
         let permit = self.get_demand_budget().reserve(self.tenant, weight).await;
@@ -467,7 +475,7 @@ impl ObjectCache {
         }
         // Another fetch may have completed since the caller searched the memory.
         match self.shared.memory.find_extent(extent) {
-            Some(cached) => Ok(cached),
+            Some(cached) => Ok(Some(cached)),
             None => self.start_fetch(extent, FetchKind::Demand, permit).await,
         }
     }

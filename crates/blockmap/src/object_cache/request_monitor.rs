@@ -17,7 +17,7 @@ use super::{ObjectCache, Shared};
 
 /// How long a request must have been stalled, by [`snapdisk_store::Store::get_stall_duration`]. That
 /// of reads is the timeout of their first attempt. A cancelled upload costs more.
-const READ_STALL_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const READ_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const UPLOAD_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The request itself must have waited for this fraction of its timeout, since the rest can be due to
 /// the failures of other keys.

@@ -37,6 +37,7 @@ impl ConnectionContext {
         let runtime = cluster.node.runtime.clone();
         let exports = Arc::new(ExportResources::new(
             runtime.clone(),
+            cluster.node.store.clone(),
             config.read_budget_bytes,
             config.request_budget_bytes,
         ));

@@ -1,13 +1,13 @@
 //! Bounds the memory of the requests that wait for the store, the log or the lease.
 
 use bytes::Bytes;
-use snapdisk_block::{Query, QueryKind};
+use snapdisk_block::{Output, Query, QueryKind};
 use snapdisk_format::{BLOCK_SIZE, VolumeId};
 use snapdisk_nbd::MAX_PAYLOAD_BYTES;
 use snapdisk_runtime::{FairBudget, FairPermit, TenantId};
 
 /// The memory that a connection can use when others have exhausted the server's budgets.
-const OWN_BUDGET_BYTES: usize = 128 << 10;
+pub(super) const OWN_BUDGET_BYTES: usize = 128 << 10;
 /// The futures and the plan of a query that waits for the store.
 const QUERY_OVERHEAD_BYTES: u32 = 24 << 10;
 /// The task of any other request.
@@ -34,12 +34,21 @@ pub(super) fn estimate_query_memory(Query { kind, length, .. }: Query) -> u32 {
 }
 
 /// Keeps the reservation of a read's data until the data is dropped.
-pub(crate) struct ReservedData {
+pub(crate) struct ReservedData<P = FairPermit> {
     pub data: Bytes,
-    pub _permit: FairPermit,
+    pub _permit: P,
 }
 
-impl AsRef<[u8]> for ReservedData {
+pub(super) fn attach_reservation(output: Output, permit: Option<impl Send + 'static>) -> Output {
+    match (output, permit) {
+        (Output::Data(data), Some(_permit)) => {
+            Output::Data(Bytes::from_owner(ReservedData { data, _permit }))
+        }
+        (output, _) => output,
+    }
+}
+
+impl<P> AsRef<[u8]> for ReservedData<P> {
     fn as_ref(&self) -> &[u8] {
         &self.data
     }

@@ -11,6 +11,7 @@ mod budgets;
 mod meter;
 mod metrics;
 mod priority;
+mod stalled_reads;
 
 use std::sync::Arc;
 
@@ -22,13 +23,14 @@ use snapdisk_blockmap::reader::SnapshotReader;
 use snapdisk_format::manifest::IoTotals;
 use snapdisk_format::{VolumeId, WriteSequence};
 use snapdisk_runtime::{FairBudget, FairPermit, Runtime, TenantId};
+use snapdisk_store::Store;
 use snapdisk_volume::BufferPermit;
 use snapdisk_volume::volume::{Reply, Session, VolumeError, Write, WriteData};
 
 pub(crate) use budgets::{
     ConnectionBudget, REQUEST_OVERHEAD_BYTES, ReservedData, create_request_budget,
 };
-use budgets::{MAX_QUERY_BYTES, estimate_query_memory};
+use budgets::{MAX_QUERY_BYTES, OWN_BUDGET_BYTES, attach_reservation, estimate_query_memory};
 pub(crate) use meter::ThrottleDelay;
 use meter::{ClientClass, VolumeMeter, VolumeMeters};
 pub use metrics::RequestMetrics;
@@ -40,6 +42,7 @@ pub(crate) const MAX_INLINE_READ_BYTES: u32 = 64 << 10;
 /// The budgets and metrics that all exports of one server share.
 pub(crate) struct ExportResources {
     runtime: Runtime,
+    store: Store,
     /// For queries, until their replies have been sent.
     pub read_budget: FairBudget,
     /// For flushes and writes of zeros, which must not wait behind reads, and throttled queries.
@@ -50,10 +53,16 @@ pub(crate) struct ExportResources {
 }
 
 impl ExportResources {
-    pub fn new(runtime: Runtime, read_budget_bytes: usize, request_budget_bytes: usize) -> Self {
+    pub fn new(
+        runtime: Runtime,
+        store: Store,
+        read_budget_bytes: usize,
+        request_budget_bytes: usize,
+    ) -> Self {
         Self {
             query_gate: QueryGate::new(runtime.clone()),
             runtime,
+            store,
             read_budget: FairBudget::with_headroom(read_budget_bytes, MAX_QUERY_BYTES),
             request_budget: create_request_budget(request_budget_bytes),
             metrics: RequestMetrics::default(),
@@ -207,8 +216,17 @@ impl Export {
             let (budget, byte_count) = (&self.resources.read_budget, estimate_query_memory(query));
             permit = Some(Box::pin(self.reserve_memory(budget, byte_count)).await);
         }
+        let output = if query.kind == QueryKind::Read && query.length as usize > OWN_BUDGET_BYTES {
+            Box::pin(self.run_large_read(query)).await?
+        } else {
+            self.run_query(query).await?
+        };
+        Ok(ConfirmedOutput(attach_reservation(output, permit)))
+    }
+
+    async fn run_query(&self, query: Query) -> Result<Output, VolumeError> {
         let ExportResources { query_gate, read_budget, .. } = &*self.resources;
-        let output = if query_gate.is_gated(read_budget, self.volume) {
+        if query_gate.is_gated(read_budget, self.volume) {
             let length = if query.kind == QueryKind::Read { query.length } else { 0 };
             let start_query = || {
                 match &self.source {
@@ -217,16 +235,10 @@ impl Export {
                 }
                 self.read_source(query)
             };
-            Box::pin(query_gate.run_query(self.volume, length, start_query)).await?
+            Box::pin(query_gate.run_query(self.volume, length, start_query)).await
         } else {
-            self.read_source(query).await?
-        };
-        Ok(ConfirmedOutput(match (output, permit) {
-            (Output::Data(data), Some(_permit)) => {
-                Output::Data(Bytes::from_owner(ReservedData { data, _permit }))
-            }
-            (output, _) => output,
-        }))
+            self.read_source(query).await
+        }
     }
 
     /// Counts a write against the volume's limits. Call it once for each write.

@@ -1,6 +1,5 @@
 //! Keeps the queries of busy volumes from delaying commits on the processor.
 
-use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -62,12 +61,7 @@ impl QueryGate {
     ) -> F::Output {
         let permit = self.slots.reserve(TenantId(volume.0), 1 + length / BYTES_PER_SLOT).await;
         self.gate.yield_to_other_tasks().await;
-        let mut query = pin!(start_query());
-        if let Ok(output) = self.runtime.timeout(SLOT_TIMEOUT, &mut query).await {
-            return output;
-        }
-        drop(permit);
-        query.await
+        self.runtime.hold_until_timeout(permit, SLOT_TIMEOUT, start_query()).await
     }
 }
 

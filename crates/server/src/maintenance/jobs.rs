@@ -43,6 +43,8 @@ const CONCURRENT_BATCHES_PER_MEMBER: usize = 32;
 const MAX_CONCURRENT_VOLUMES: usize = 64;
 /// Each holds a manifest.
 const MAX_CONCURRENT_LOOKUPS: usize = 32;
+/// A slower lookup continues without its permit, since its shard may be down.
+const LOOKUP_SLOT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_LOG_CHECKS: usize = 4;
 
 type ReportProgress<'a> = &'a (dyn Fn(Progress) + Sync);
@@ -293,8 +295,14 @@ impl JobRunner {
         let mut report = JobReport::default();
         let targets = match name {
             Some(name) => {
-                let _permit = self.lookup_permits.acquire().await;
-                let volume = find_volume(&self.maintainer.store, name).await?.id;
+                let permit = self.lookup_permits.acquire().await;
+                let lookup = find_volume(&self.maintainer.store, name);
+                let volume = self
+                    .node
+                    .runtime
+                    .hold_until_timeout(permit, LOOKUP_SLOT_TIMEOUT, lookup)
+                    .await?
+                    .id;
                 vec![Target::new(volume, Some(name.to_owned()))]
             }
             None => {

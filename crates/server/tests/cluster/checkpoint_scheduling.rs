@@ -111,13 +111,53 @@ fn concurrent_checkpoints_stay_within_the_memory_limit() {
     });
 }
 
+/// Each log entry has the blocks of one volume, so the checkpoints fetch only what they hold.
+#[test]
+fn checkpoints_that_wait_for_a_segment_hold_a_bounded_number_of_blocks() {
+    const VOLUME_COUNT: usize = 16;
+    const CACHE_BYTES: u64 = 8 << 30;
+    const SEGMENT_BUDGET_BYTES: u64 = 16 * MIB;
+    let configure = |config: &mut ServerConfig| {
+        use_smallest_memory_limit(config);
+        config.object_cache.segment_budget_bytes = SEGMENT_BUDGET_BYTES as usize;
+        config.object_cache.memory_cache_bytes = CACHE_BYTES;
+    };
+    run_seed(0, 1, 0, configure, async |cluster| {
+        let data = create_data(1, MIB / 2);
+        for client in cluster.connect_new_volumes(0, VOLUME_COUNT).await {
+            commit_in_rounds(&[client], &data, 7).await;
+        }
+        let pressure = MemoryPressure { is_active: false, cache_reduction_bytes: CACHE_BYTES };
+        cluster.nodes[0].server.set_memory_pressure(pressure);
+        set_segment_latency(cluster, Duration::from_secs(60));
+        let snapshots = create_snapshots(cluster, VOLUME_COUNT);
+        cluster.runtime.timeout(Duration::from_secs(5), snapshots).await.unwrap_err();
+        let read_bytes = cluster.nodes[0].requests.get_counts(Operation::Get).byte_count;
+        let expected_bytes = SEGMENT_BUDGET_BYTES / 2..SEGMENT_BUDGET_BYTES * 5 / 4;
+        assert!(expected_bytes.contains(&read_bytes), "the checkpoints hold {read_bytes} bytes");
+    });
+}
+
 #[test]
 fn outage_of_one_shard_stops_no_checkpoint_on_another() {
     // Like a disk cache, this holds the log for a whole checkpoint interval.
-    let configure = |config: &mut ServerConfig| {
+    create_snapshots_beside_a_failed_shard(|config| {
         disable_compression(config);
         config.object_cache.memory_cache_bytes = 4 << 30;
-    };
+    });
+}
+
+/// The checkpoints of the failed shard are large enough to use up the budget of segments.
+#[test]
+fn large_checkpoints_of_a_failed_shard_return_their_memory() {
+    create_snapshots_beside_a_failed_shard(|config| {
+        use_smallest_memory_limit(config);
+        config.engine.checkpoint_logged_bytes = 20 * MIB;
+        config.object_cache.memory_cache_bytes = 256 << 30;
+    });
+}
+
+fn create_snapshots_beside_a_failed_shard(configure: fn(&mut ServerConfig)) {
     run_seed(0, 1, 2, configure, async |cluster| {
         let failed_shard = 1 - get_log_shard(cluster, 0);
         let clients = cluster.connect_new_volumes(0, 40).await;

@@ -1,6 +1,7 @@
 //! Fair shares of reads, the limits of a volume, and the report of their use.
 
 mod budgets;
+mod permanent_faults;
 
 use std::time::Duration;
 

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use snapdisk_api::{CreateSnapshotRequest, DurabilityClass, RequestId, UpdateVolumeRequest};
+use snapdisk_api::{
+    CreateSnapshotRequest, DurabilityClass, ForkVolumeRequest, RequestId, UpdateVolumeRequest,
+};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_format::catalog::get_name_key;
 use snapdisk_format::keys::{get_log_state_key, get_manifest_key};
@@ -254,5 +256,54 @@ fn fenced_server_rejoins_while_another_shard_is_down() {
             cluster.sleep(5.0).await;
             assert_eq!(cluster.get_event_count("server_rejoined"), rejoin_count);
         }
+    });
+}
+
+/// The fork's release needs a checkpoint, which needs a map page of the source.
+#[test]
+#[should_panic(expected = "a fork has stalled for the whole outage")]
+fn fork_leaves_the_shard_that_has_its_source_and_its_log() {
+    let disable_cache =
+        |config: &mut snapdisk_server::ServerConfig| config.object_cache.memory_cache_bytes = 0;
+    run_seed(0, SHARD_COUNT, SHARD_COUNT, disable_cache, async |cluster| {
+        let source = cluster.create_volume("source").await;
+        let shard_index = get_volume_shard(cluster, &source);
+        let is_on_shard = |node: &Node| {
+            let log = node.server.get_statistics().engine.log;
+            cluster.store.get_shard_index(&get_log_state_key(log)) == shard_index
+        };
+        let owner = cluster.nodes.iter().position(is_on_shard).unwrap();
+        let other = (owner + 1) % SHARD_COUNT;
+        let writer = cluster.connect(other, "source").await;
+        for offset in [0, VOLUME_BYTES / 2] {
+            writer.write(offset, create_block(1)).await.unwrap();
+        }
+        let mut clients = Vec::new();
+        for index in 0..8 {
+            let (name, is_fork) = (format!("v{index}"), index % 2 == 1);
+            if is_fork {
+                let request = ForkVolumeRequest { name: name.clone(), ..Default::default() };
+                let fork = async move |server: Server| {
+                    server.volumes.fork_volume(RequestId(index), "source", request).await
+                };
+                cluster.nodes[other].call(fork).await.unwrap();
+            } else {
+                cluster.create_volume(&name).await;
+            }
+            if get_volume_shard(cluster, &cluster.read_manifest(&name).await) != shard_index {
+                cluster.move_volume(&name, owner, owner).await;
+                clients.push((cluster.connect(owner, &name).await, is_fork));
+            }
+        }
+        cluster.sleep(1.0).await;
+        start_outage(cluster, shard_index);
+        let commit = async |(client, is_fork): &(snapdisk_nbd::Client, bool)| {
+            let write = client.write(VOLUME_BYTES / 2 + u64::from(BLOCK_BYTES), create_block(2));
+            let result = cluster.runtime.timeout(MAX_STALL, write).await;
+            assert!(*is_fork || result.is_ok(), "a volume without a source has stalled");
+            result.map(Result::unwrap).is_ok()
+        };
+        let results = join_all(clients.iter().map(commit)).await;
+        assert!(!results.contains(&false), "a fork has stalled for the whole outage");
     });
 }

@@ -11,7 +11,7 @@
 
 mod circuit_breaker;
 mod congestion;
-mod failing_uploads;
+mod failing_volumes;
 mod priority;
 mod queue;
 mod queueing;
@@ -26,7 +26,7 @@ use snapdisk_runtime::Runtime;
 
 use self::circuit_breaker::CircuitBreaker;
 use self::congestion::CongestionMonitor;
-use self::failing_uploads::FailingUploads;
+use self::failing_volumes::FailingVolumes;
 use self::priority::CONGESTED_SHARE;
 pub use self::priority::Priority;
 use self::queue::{RequestQueue, Ticket};
@@ -52,7 +52,7 @@ pub(crate) struct ShardScheduler {
     write_breaker: CircuitBreaker,
     /// For each priority, that of GETs and that of PUTs.
     windows: [[TransferWindow; 2]; Priority::ALL.len()],
-    pub failing_uploads: FailingUploads,
+    pub failing_volumes: FailingVolumes,
     state: Mutex<State>,
 }
 
@@ -95,8 +95,8 @@ impl ShardScheduler {
         });
         let (read_breaker, write_breaker) = Default::default();
         let windows = from_fn(|_| from_fn(|_| TransferWindow::new(runtime.clone())));
-        let failing_uploads = FailingUploads::default();
-        Self { runtime, shard_count, read_breaker, write_breaker, windows, failing_uploads, state }
+        let failing_volumes = FailingVolumes::default();
+        Self { runtime, shard_count, read_breaker, write_breaker, windows, failing_volumes, state }
     }
 
     pub(crate) fn is_congested(&self) -> bool {
@@ -248,10 +248,7 @@ impl ShardScheduler {
     }
 
     fn get_breaker(&self, operation: Operation) -> &CircuitBreaker {
-        match operation {
-            Operation::Get | Operation::List => &self.read_breaker,
-            Operation::Put | Operation::Delete => &self.write_breaker,
-        }
+        if operation.is_write() { &self.write_breaker } else { &self.read_breaker }
     }
 }
 

@@ -1,11 +1,16 @@
 //! Rejections, hangs and falsely empty listings.
 
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join, try_join_all};
-use snapdisk_emulator::FaultConfig;
-use snapdisk_store::{Operation, PutOutcome, RequestError};
+use snapdisk_emulator::{FaultConfig, FaultyStore, MemoryStore};
+use snapdisk_sim_runtime::Simulation;
+use snapdisk_store::{
+    Operation, PutOutcome, RequestError, Shard, Store, StoreConfig, open_backend,
+};
 
 use crate::LATENCY;
 use crate::reliable::{Fixture, run_with_faults};
@@ -56,6 +61,45 @@ fn hanging_store_is_counted_and_reported() {
         };
         assert_eq!(join(store.get("key"), observe).await.0, Ok(None));
         assert_eq!(store.get_outage(), None);
+    });
+}
+
+#[test]
+fn limited_retries_outlast_an_outage_of_all_shards_but_not_of_one() {
+    Simulation::run(1, async |simulation| {
+        let runtime = simulation.get_runtime();
+        let healthy = FaultConfig::with_latency(LATENCY);
+        let create_shard = |_| {
+            Arc::new(FaultyStore::new(
+                runtime.clone(),
+                Arc::new(MemoryStore::new()),
+                healthy.clone(),
+            ))
+        };
+        let shards = [0, 1].map(create_shard);
+        let named = shards.iter().map(|it| Shard { name: String::new(), backend: it.clone() });
+        let backend = open_backend(&runtime, named.collect(), None).await.unwrap();
+        let store = Store::new(runtime.clone(), backend, StoreConfig::default());
+        let [key, other_key] = [0, 1].map(|shard_index| {
+            let mut keys = (0..).map(|index| format!("key-{index}"));
+            keys.find(|key| store.get_shard_index(key) == shard_index).unwrap()
+        });
+        let unavailable = FaultConfig { is_unavailable: true, ..healthy.clone() };
+        shards.iter().for_each(|shard| shard.set_config(unavailable.clone()));
+        let limited_store = store.limit_retries();
+        let mut read = pin!(limited_store.get(&key));
+        runtime.timeout(300 * SECOND, &mut read).await.unwrap_err();
+        shards[1].set_config(healthy);
+        let read_other_shard = async {
+            loop {
+                store.get(&other_key).await.unwrap();
+            }
+        };
+        tokio::select! {
+            biased;
+            result = runtime.timeout(65 * SECOND, read) => drop(result.unwrap().unwrap_err()),
+            never = read_other_shard => never,
+        }
     });
 }
 

@@ -125,7 +125,7 @@ impl Volume {
         }
     }
 
-    async fn probe_upload(&self, object_cache: &ObjectCache) -> Result<(), ObjectError> {
+    pub(super) async fn probe_upload(&self, object_cache: &ObjectCache) -> Result<(), ObjectError> {
         object_cache.probe_upload(self.0.state.update(State::allocate_segment)).await
     }
 

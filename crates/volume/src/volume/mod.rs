@@ -25,6 +25,7 @@ mod replies;
 mod session;
 mod session_replies;
 mod spill;
+mod stalled_uploads;
 mod state;
 mod write;
 

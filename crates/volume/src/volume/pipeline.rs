@@ -129,16 +129,20 @@ impl Volume {
             let store_segment = async {
                 retry_write(&context.runtime, upload).await;
             };
-            tokio::select! {
+            let is_cancelled = tokio::select! {
                 biased;
-                // If the PUT is applied nevertheless, its segment is garbage.
                 () = self.wait_for_store_outage(), if self.is_replicated() => {
                     context.runtime.mark_coverage("bulk_batch_streamed");
-                    batch.cancel_upload(&layout, &bytes);
-                    let content = BatchContent::Inline { blocks: batch, byte_count };
-                    return self.0.state.update(|state| state.finish_upload(segment, content));
+                    true
                 }
-                () = store_segment => {}
+                () = store_segment => false,
+                () = self.wait_for_blocking_upload(segment) => true,
+            };
+            // If the PUT is applied nevertheless, its segment is garbage.
+            if is_cancelled {
+                batch.cancel_upload(&layout, &bytes);
+                let content = BatchContent::Inline { blocks: batch, byte_count };
+                return self.0.state.update(|state| state.finish_upload(segment, content));
             }
             context.counters.bulk_bytes.add(bytes.len() as u64);
         }

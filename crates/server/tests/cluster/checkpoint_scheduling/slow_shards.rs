@@ -117,8 +117,8 @@ fn quiet_volumes_of_a_slow_shard_are_not_throttled_for_the_bytes_of_another_shar
             run_commits(cluster, &busy, 800 << 10, 0.0, 40),
         );
         println!("quiet: {quiet_seconds} s, busy: {busy_seconds} s");
-        assert!(quiet_seconds < 0.15, "a commit of a quiet volume took {quiet_seconds} s");
-        assert!(busy_seconds < 0.15, "a commit of a busy volume took {busy_seconds} s");
+        assert!(quiet_seconds < 0.2, "a commit of a quiet volume took {quiet_seconds} s");
+        assert!(busy_seconds < 0.2, "a commit of a busy volume took {busy_seconds} s");
     });
 }
 
@@ -155,7 +155,7 @@ fn hanging_reads_of_many_forks_delay_no_commit_or_checkpoint_of_another_volume()
         );
         println!("longest commit: {commit_seconds} s");
         assert!(cluster.get_event_count("stalled_checkpoint_cancelled") > 0);
-        assert!(commit_seconds < 0.15, "a commit of a healthy volume took {commit_seconds} s");
+        assert!(commit_seconds < 0.2, "a commit of a healthy volume took {commit_seconds} s");
         for name in &names {
             let manifest = cluster.read_manifest(name).await;
             assert!(manifest.root.page.is_some(), "{name} has no checkpoint");

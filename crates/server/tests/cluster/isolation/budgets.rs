@@ -9,14 +9,16 @@ use snapdisk_api::{
     UpdateVolumeRequest,
 };
 use snapdisk_emulator::FaultConfig;
+use snapdisk_format::catalog::get_name_key;
 use snapdisk_format::keys::{get_log_entry_prefix, get_segment_prefix};
-use snapdisk_nbd::{Client, Command, CommandFlags, Cookie, Request};
+use snapdisk_nbd::{Client, Command, CommandFlags, Cookie, Request, Response};
 use snapdisk_server::{Server, ServerConfig};
 use snapdisk_store::Operation;
 use tokio::io::AsyncWriteExt;
 
 use super::{MIB, create_data, set_limits};
 use crate::harness::*;
+use crate::known_issues::shared_stalls::{get_log_shard, start_shard_outage};
 use crate::replica_sets::use_separate_domains;
 use crate::replicated_takeover::connect_replicated_volume;
 
@@ -143,6 +145,40 @@ fn read_beside_failing_gets(export_suffix: &str, is_client_kept: bool) {
         for index in 0..8 {
             let read = healthy.read(index * 16 * MIB, 4 << 20);
             assert!(expect_reply(cluster, 10, read).await.unwrap() == create_data(1, 4 * MIB));
+        }
+    });
+}
+
+#[test]
+fn large_reads_of_a_failed_shard_stall_no_large_read_of_another() {
+    const READ_BYTES: u32 = 16 << 20;
+    let disable_cache = |config: &mut ServerConfig| config.object_cache.memory_cache_bytes = 0;
+    run_seed(0, 1, 2, disable_cache, async |cluster| {
+        let failed_shard = 1 - get_log_shard(cluster, 0);
+        let (mut healthy_clients, mut failed_clients) = (Vec::new(), Vec::new());
+        for (index, client) in cluster.connect_new_volumes(0, 24).await.into_iter().enumerate() {
+            let name = format!("v{index}");
+            client.write(0, create_block(1)).await.unwrap();
+            cluster.add_snapshot(&name, "saved").await;
+            match cluster.store.get_shard_index(&get_name_key(&name)) == failed_shard {
+                true => failed_clients.push(client),
+                false => healthy_clients.push(client),
+            }
+        }
+        start_shard_outage(cluster, failed_shard);
+        let mut stalled_reads = Vec::new();
+        for client in &failed_clients {
+            let request = Request::new(Command::Read, 0, READ_BYTES);
+            stalled_reads.extend((0..3).map(|_| client.send(request, Bytes::new())));
+            cluster.sleep(0.5).await;
+        }
+        for _ in 0..10 {
+            cluster.sleep(2.0).await;
+            expect_reply(cluster, 4, healthy_clients[0].read(0, READ_BYTES)).await.unwrap();
+        }
+        cluster.set_shard_faults(FaultConfig::default());
+        for reply in expect_reply(cluster, 10, join_all(stalled_reads)).await {
+            assert!(matches!(reply.unwrap(), Response::Data(it) if it[..4096] == create_block(1)));
         }
     });
 }

@@ -220,6 +220,12 @@ impl State {
     }
 
     /// Returns the last write of the oldest batch whose segment is not stored yet.
+    /// Returns the last write of the batch of `segment`, if it waits for no other upload.
+    pub fn find_end_of_first_upload(&self, segment: SegmentId) -> Option<WriteSequence> {
+        let batch = self.unlogged.iter().find(|batch| batch.is_uploading())?;
+        (batch.segment == Some(segment)).then_some(batch.end.sequence)
+    }
+
     pub(super) fn get_first_upload_end(&self) -> Option<WriteSequence> {
         self.unlogged.iter().find(|batch| batch.is_uploading()).map(|batch| batch.end.sequence)
     }

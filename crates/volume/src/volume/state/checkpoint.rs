@@ -64,10 +64,16 @@ impl State {
         self.dirty.block_count + self.frozen_block_count
     }
 
-    /// Reports whether writes must wait for a checkpoint.
+    /// Reports whether writes must wait for a checkpoint, or for the store to accept segments.
     pub fn is_write_stalled(&self) -> bool {
         self.get_dirty_block_count() >= DIRTY_STALL_FACTOR * self.dirty_block_limit
             || self.get_dirty_level() == DirtyLevel::Full
+            || self.are_uploads_stalled
+    }
+
+    /// Returns the previous value.
+    pub fn set_uploads_stalled(&mut self, are_stalled: bool) -> bool {
+        std::mem::replace(&mut self.are_uploads_stalled, are_stalled)
     }
 
     fn is_dirty_limit_reached(&self) -> bool {

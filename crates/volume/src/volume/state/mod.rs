@@ -104,6 +104,8 @@ pub(super) struct State {
     /// The `block_count` of the writes before that, until their checkpoint is stored.
     frozen_block_count: u64,
     is_affected_by_outage: bool,
+    /// A bulk batch has been logged instead, and no segment of the volume has been stored since.
+    are_uploads_stalled: bool,
     /// The volume's share of the dirty block budget.
     dirty_block_limit: u64,
     /// The server's level, and the count from which it applies to this volume.
@@ -196,6 +198,7 @@ impl State {
             dirty,
             frozen_block_count: 0,
             is_affected_by_outage: false,
+            are_uploads_stalled: false,
             dirty_block_limit: config.dirty_block_budget,
             dirty_level: Default::default(),
             manifest: Arc::new(manifest),
