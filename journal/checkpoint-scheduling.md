@@ -83,6 +83,19 @@ decline starts in that second. In a repetition with 2 GiB, 2,100 of the 2,190 GE
 Reads then took 1.4 s on average. They are open-loop, so they presumably fill the memory for reads, and the writes of the same connections wait behind them. The profile is flat.
 What stands in the way is the CPU time of a cold read, and that nothing slows reads in favour of commits. The capacity with the same cold reads was not measured, nor was the default cache of 8 GiB.
 
+A later run of `a024a49d`, with 480 volumes and a disk cache of 1.5 GiB on a busy machine, showed two steps:
+
+| Second | Commits a second | Reads a second | GETs a second | Mean commit in the server |
+|---|---|---|---|---|
+| 35 | 4,491 | 4,816 | 101 | 205 ms |
+| 93 | 1,583 | 4,781 | 925 | 531 ms |
+| 124 | 688 | 4,222 | 1,456 | 279 ms |
+
+First the reads keep their whole rate, since each volume has up to 64 in flight, and the commits get the CPU time that is left. Then the waiting reads fill their memory, 112 MiB at the end, and the server stops reading their connections.
+Commits then wait in their sockets, so the server's own figure falls. Only that second step shows in virtual time: `commits_do_not_wait_behind_cold_reads_that_overload_their_server` is an expected failure.
+
+Two fixes were rejected by calculation. Gating the reads of all volumes would fill that memory sooner. Letting a read wait with 4 KiB instead of 28 would admit about 23,000 of this load's 30,720, and flushes need the same budget.
+
 ## What each change gains by itself
 
 Each was turned off in a temporary build, with all others on. Unless a row says otherwise, the tests are in `crates/server/tests/cluster/checkpoint_scheduling.rs`, and use virtual time.

@@ -17,3 +17,8 @@
 - A manifest with a spill needs an owner, so the source could not store the release itself if its offer failed. It would have to withdraw the offer with another CAS, and serve again.
 - A periodic checkpoint may already wait for the same page, with the manifest's lock.
 - The fork would still stall on the target, at its first read or partial write of an inherited block that no cache has.
+
+**Not built: an acquisition after a complete epoch.** A shutdown already stores a spill with `is_epoch_complete`, and keeps the owner. That avoids the first obstacle, if another server may acquire such a volume
+without closing its log. But the acquisition would then have to omit that log from the replay, routing would have to treat the volume as ownerless, and servers of format 4 do neither. It needs a `Feature` and a model.
+
+Prefetching the leaves of written blocks would not help: a write that arrives after the start of the outage can need another leaf.

@@ -575,20 +575,20 @@ impl Store {
         self.send_attempts(Request { fixed_hedge_delay, ..request }, transfer, send).await
     }
 
-    fn send_with_retries<T, F: Future<Output = Result<T, RequestError>>>(
+    fn send_with_retries<T: Send, F: Future<Output = Result<T, RequestError>> + Send>(
         &self,
         request: Request<'_>,
-        send: impl Fn() -> F,
+        send: impl Fn() -> F + Sync,
     ) -> impl Future<Output = Result<T, RequestError>> {
         self.send_attempts(request, None, send)
     }
 
     /// `first_transfer` is the permit of a first attempt that is already admitted.
-    async fn send_attempts<T, F: Future<Output = Result<T, RequestError>>>(
+    async fn send_attempts<T: Send, F: Future<Output = Result<T, RequestError>> + Send>(
         &self,
         request: Request<'_>,
         mut first_transfer: Option<TransferPermit<'_>>,
-        send: impl Fn() -> F,
+        send: impl Fn() -> F + Sync,
     ) -> Result<T, RequestError> {
         let Shared { runtime, config, shards, health, backend, .. } = &*self.0;
         let Request { class, key, size_bytes, operation, .. } = request;
@@ -641,7 +641,9 @@ impl Store {
                 });
             let start = runtime.now();
             let first_copy = FirstCopy { transfer: transfer.as_ref(), progress: progress.as_ref() };
-            let copies = self.send_with_hedges(request, priority, base_timeout, first_copy, &send);
+            // Boxed, since the futures of callers would exceed the compiler's recursion limit.
+            let copies =
+                self.send_with_hedges(request, priority, base_timeout, first_copy, &send).boxed();
             let result = tokio::select! {
                 biased;
                 result = run_until_stalled(runtime, progress.as_ref(), timeout, copies) => result,
@@ -744,13 +746,13 @@ impl Store {
     /// progress. Hedges are replaced every `hedge_timeout`, with or without credit, so that the end
     /// of an outage that drops requests is noticed within that time. A congested shard gets no
     /// others, since they would only lengthen its queue. Nor does a body that makes progress.
-    async fn send_with_hedges<T, F: Future<Output = Result<T, RequestError>>>(
+    async fn send_with_hedges<T: Send, F: Future<Output = Result<T, RequestError>> + Send>(
         &self,
         Request { class, key, size_bytes, operation, fixed_hedge_delay, .. }: Request<'_>,
         priority: Priority,
         hedge_timeout: Duration,
         first_copy: FirstCopy<'_>,
-        send: &impl Fn() -> F,
+        send: &(impl Fn() -> F + Sync),
     ) -> Result<T, RequestError> {
         let (runtime, tracker) = (&self.0.runtime, &self.0.latencies[class as usize]);
         let shard = self.get_shard(key);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{Either, ready};
+use futures::future::Either;
 use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -445,8 +445,7 @@ impl ObjectCache {
     }
 
     pub(super) async fn fetch_on_demand(&self, extent: Location) -> Result<Extent, ObjectError> {
-        let result = self.try_fetch(extent).await;
-        self.repeat_stalled_fetch(extent, ready(result)).await
+        self.repeat_stalled_fetch(extent, self.try_fetch(extent).boxed()).await
     }
 
     pub(super) async fn try_fetch(&self, extent: Location) -> FetchResult {

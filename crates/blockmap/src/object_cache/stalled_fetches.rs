@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use snapdisk_format::{Location, keys};
 use snapdisk_records::ObjectError;
 use snapdisk_runtime::FairPermit;
@@ -59,7 +60,7 @@ impl ObjectCache {
                 self.try_fetch(extent).await
             };
             // Boxed, since each uncached read contains this future.
-            result = Box::pin(repeat).await?;
+            result = repeat.boxed().await?;
         }
     }
 }

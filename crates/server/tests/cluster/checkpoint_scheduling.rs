@@ -1,5 +1,6 @@
 //! The checkpoints of a server with many volumes, under overload and beside failing requests.
 
+mod cold_reads;
 mod slow_shards;
 
 use std::cell::Cell;
