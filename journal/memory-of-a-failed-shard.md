@@ -21,6 +21,7 @@
 | Cancel any read after 2 s | A slow but healthy read would lose its place in the headroom to stalled ones. |
 
 **Tests.** `errors_of_one_shard_stall_only_what_depends_on_it`, `hanging_shard_stalls_only_what_depends_on_it` and `large_reads_of_a_failed_shard_stall_no_large_read_of_another`. Each rule was turned off by itself, and one of them failed.
+`bulk_batches_that_were_logged_in_an_outage_survive_it_and_a_crash` checks the data. The simulator's first 200 seeds reach none of these rules.
 
 **Cost.** Up to one write buffer is uploaded twice. After the outage, an affected read or write takes one more round trip. The other volumes still wait until the stall is known: 2 s after errors, and up to
 the timeout of a PUT, 10 s for 8 MiB, if nothing but those PUTs hangs.

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use snapdisk_api::{
     CheckRequest, CreateSnapshotRequest, DurabilityClass, PageRequest, RequestId,
     UpdateVolumeRequest,
@@ -181,6 +183,53 @@ fn large_reads_of_a_failed_shard_stall_no_large_read_of_another() {
             assert!(matches!(reply.unwrap(), Response::Data(it) if it[..4096] == create_block(1)));
         }
     });
+}
+
+#[test]
+fn bulk_batches_that_were_logged_in_an_outage_survive_it_and_a_crash() {
+    const WRITE_BYTES: u64 = 4 * MIB;
+    let configure = |config: &mut ServerConfig| {
+        config.engine.write_buffer_bytes = 4 * WRITE_BYTES;
+        disable_large_commits(config);
+    };
+    for has_crash in [false, true] {
+        run_seed(0, 3, 0, configure, async |cluster| {
+            let clients = cluster.connect_new_volumes(0, 8).await;
+            cluster.nodes[0].set_store_faults(FaultConfig {
+                key_substring: "/segments/".into(),
+                is_unavailable: true,
+                ..FaultConfig::default()
+            });
+            let commit = async |(client, value): (&Client, u64)| {
+                client.write(0, create_data(value, WRITE_BYTES)).await.unwrap();
+                client.flush().await.unwrap();
+                value
+            };
+            let mut commits = FuturesUnordered::from_iter(clients.iter().zip(1..).map(commit));
+            // The last ones keep the buffer, since no request waits for it.
+            let logged_values = commits.by_ref().take(4).collect::<Vec<_>>();
+            let logged_values = expect_reply(cluster, 10, logged_values).await;
+            let next_write = clients[logged_values[0] as usize - 1].write(8 * MIB, create_block(1));
+            let mut next_write = std::pin::pin!(next_write);
+            cluster.runtime.timeout(Duration::from_secs(2), &mut next_write).await.unwrap_err();
+            if has_crash {
+                cluster.kill_node(0);
+            } else {
+                cluster.nodes[0].set_store_faults(FaultConfig::default());
+                expect_reply(cluster, 5, next_write).await.unwrap();
+                expect_reply(cluster, 5, commits.count()).await;
+            }
+            for value in logged_values {
+                let name = format!("v{}", value - 1);
+                cluster.move_volume(&name, 1, 1).await;
+                let data = cluster.connect(1, &name).await.read(0, WRITE_BYTES as u32).await;
+                assert!(
+                    data.unwrap() == create_data(value, WRITE_BYTES),
+                    "{name} has lost a write"
+                );
+            }
+        });
+    }
 }
 
 #[test]
