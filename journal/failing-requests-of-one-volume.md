@@ -16,6 +16,8 @@ The failures also counted as an outage of an otherwise idle shard.
 | An attempt that is in flight when its volume is isolated returns its permit. | A large commit takes 2.5 s beside hanging PUTs | 0.7 s |
 
 The first attempt took that evidence from the probes of the path to a shard. Only servers with a lease send those, and their keys contain the failing one, so a fault that selects keys by a substring failed them too.
+A second mistake was to count any success as evidence. On a store with 3 s of latency, where first attempts time out, that isolated healthy volumes, and
+`snapshot_can_be_attached_at_a_store_latency_of_three_seconds` failed. Only a prompt success counts now.
 
 **Tests.** `errors_of_one_volume_stall_only_what_depends_on_it` and `hanging_volume_stalls_only_what_depends_on_it`.
 

@@ -660,7 +660,7 @@ impl Store {
             // A rejected read must report its error after the rejection timeout.
             needs_breaker = failure.is_some_and(|it| it.is_transient() || request.is_part_of_write);
             if failure.is_none() {
-                tracker.record_success(now);
+                tracker.record_success(now, is_slow);
             } else if needs_breaker {
                 tracker.record_failure(start);
             }

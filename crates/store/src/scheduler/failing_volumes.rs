@@ -36,7 +36,7 @@ pub(crate) struct FailingVolumes(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// Of the last read, and of the last write, that the shard has served.
+    /// Of the last read, and of the last write, that the shard has served promptly.
     served_at: [Instant; 2],
     /// The earliest time of the next trial of a read, and of a write.
     next_trial_at: [Instant; 2],
@@ -150,12 +150,15 @@ impl RequestTracker<'_> {
         pending().await
     }
 
-    pub fn record_success(&self, now: Instant) {
+    /// A slow success is no evidence against a failing volume, whose attempts may merely time out.
+    pub fn record_success(&self, now: Instant, is_slow: bool) {
         let State { served_at, volumes, .. } = &mut *self.failing_volumes.0.lock();
-        if self.is_trial {
-            isolate_volumes(&mut volumes[self.class as usize], now, |_| true);
+        if !is_slow {
+            served_at[usize::from(self.operation.is_write())] = now;
+            if self.is_trial {
+                isolate_volumes(&mut volumes[self.class as usize], now, |_| true);
+            }
         }
-        served_at[usize::from(self.operation.is_write())] = now;
         if let Some(partition) = self.partition.filter(|_| self.needs_turn()) {
             volumes[self.class as usize].remove(partition);
         }
