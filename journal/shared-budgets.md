@@ -68,6 +68,13 @@ Larger requests of other volumes still wait: above 2 MiB for the write buffer, a
 as an independent test, by a model, showed. Ending that needs a reservation
 that grows as a payload arrives, and flow control on the forwarding link. Neither was built.
 
+A failed shard no longer causes this: [its volumes return their memory](memory-of-a-failed-shard.md). Two more options for slow clients were considered, and not built:
+
+| Option | Obstacle |
+|---|---|
+| Pause a slow payload, and return the part of its reservation that it has not received | Its buffer is allocated already. A paused write also ages in its socket, so it can be refused as abandoned. |
+| The owner answers a limited volume's forwarded write at once, and the forwarder delays the reply without the payload | The reply needs a field for that delay, which forwarders of format 4 ignore. |
+
 ## Tests
 
 `crates/server/tests/cluster/isolation/budgets.rs`, and the unit tests of `FairBudget`.
