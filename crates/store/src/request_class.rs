@@ -4,7 +4,6 @@ use snapdisk_format::ObjectId;
 use snapdisk_format::keys::parse_object_or_copy_key;
 
 use crate::Operation;
-use crate::scheduler::Priority;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RequestClass {
@@ -63,20 +62,6 @@ impl RequestClass {
             Self::DataRead | Self::BackgroundDataRead | Self::MetadataRead => Operation::Get,
             Self::List => Operation::List,
             Self::Delete => Operation::Delete,
-        }
-    }
-
-    /// Returns the priority of a request whose view of the store does not lower it.
-    pub(crate) fn get_priority(self) -> Priority {
-        match self {
-            Self::LogStateWrite => Priority::Lease,
-            Self::LogEntryWrite => Priority::Commit,
-            Self::MetadataWrite | Self::MetadataRead | Self::List | Self::Delete => {
-                Priority::Metadata
-            }
-            Self::DataRead => Priority::ClientRead,
-            Self::SegmentWrite => Priority::BulkWrite,
-            Self::BackgroundDataRead => Priority::CheckpointRead,
         }
     }
 }

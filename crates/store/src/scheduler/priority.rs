@@ -1,5 +1,7 @@
 //! The priorities of requests, and the limits of each on one shard.
 
+use crate::request_class::RequestClass;
+
 /// A long tail or sporadic errors stay far below this share of failed or slow attempts.
 pub(super) const CONGESTED_SHARE: f64 = 0.3;
 
@@ -80,6 +82,22 @@ impl Priority {
         match self {
             Self::Backlog | Self::Background => 0.05,
             _ => self.get_max_failure_share(),
+        }
+    }
+}
+
+impl RequestClass {
+    /// Returns the priority of a request whose view of the store does not lower it.
+    pub(crate) fn get_priority(self) -> Priority {
+        match self {
+            Self::LogStateWrite => Priority::Lease,
+            Self::LogEntryWrite => Priority::Commit,
+            Self::MetadataWrite | Self::MetadataRead | Self::List | Self::Delete => {
+                Priority::Metadata
+            }
+            Self::DataRead => Priority::ClientRead,
+            Self::SegmentWrite => Priority::BulkWrite,
+            Self::BackgroundDataRead => Priority::CheckpointRead,
         }
     }
 }
