@@ -10,6 +10,8 @@ The store's calls retry for ever. Each earlier stall of unrelated work had been 
 The clients of the failed volumes send reads, large writes, snapshots, moves, `gc` and `check`. Eight other volumes of both classes must then complete commits, cold reads, snapshots, forks, moves, checkpoints,
 schedules, jobs, a failover and a shutdown. Beside a failed volume, so must a listing, and the `gc`, `check` and backup of all volumes.
 
+If the log of their owner fails, it omits the calls on `replicated` volumes, which have tests of their own.
+
 **All four seeds of its first run failed**, although each budget had a passing test of its own. Those tests had one stalled volume with prompt errors, beside an otherwise busy shard.
 
 ## The audit
@@ -48,7 +50,6 @@ By reading, unless a row names a fix.
 
 ## What still waits
 
-- A `replicated` volume's checkpoints, and so its snapshots and a shutdown, need the shard of its owner's log. The test omits them.
 - A backup needs the shards of the cluster's own records.
 - A job for all volumes ends 1 to 4 minutes late beside one failed volume.
 - While any shard is down, an API call that takes over 4 s is reported as unavailable, and its client repeats it.

@@ -264,7 +264,7 @@ impl Scenario<'_> {
         }
     }
 
-    /// Omits the `replicated` volumes if their owner's log has failed, which is a known issue.
+    /// Omits the `replicated` volumes if their owner's log has failed. See `log_shard_outage.rs`.
     fn list_checkpointing_names(&self) -> Vec<String> {
         let has_failed_log =
             self.scope == FaultScope::Shard && get_log_shard(self.cluster, 0) == self.failed_shard;
