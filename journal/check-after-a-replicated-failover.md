@@ -10,4 +10,6 @@ If such an entry was deleted or damaged, each batch also read its volume's manif
 **Fix.** A read of an entry covers at least 1 MiB, which serves the following batches. Reading each entry whole would hold 32 entries of up to 40 MiB in memory.
 Only the last failed batch of each volume and object is looked up in its manifest, and reported.
 
+The first case, with over 69,000 blocks that only the replicas had, now takes 1.7 s. The earlier build was stopped after 15 s.
+
 **Test.** `entry_with_many_batches_is_checked_in_few_round_trips`.

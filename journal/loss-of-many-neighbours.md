@@ -69,3 +69,11 @@ In that commit, one successor reads the log, and sends each other one the record
 **Cost.** A reader that hangs delays its log's takeover by 750 ms.
 
 The test then met its limit of 3 s, with a margin of under 0.2 s. The tests of 150 servers were not run with it.
+
+**Each part by itself.** That commit was later applied to a newer base, with a switch for each part. The longest commit of that test, in seconds, for three seeds:
+
+| Neither | Only the reuse of the manifest | Only one reader | Both |
+|---|---|---|---|
+| 3.72, 3.66, 3.81 | 3.98, 3.55, 3.55 | 2.85, 3.00, 2.87 | 2.74, 2.84, 2.80 |
+
+So the reader is the gain, and the reuse only adds a margin. It is still not in the product: it changes where a replay gets its records, and neither the other cluster tests nor the simulator have run with it.

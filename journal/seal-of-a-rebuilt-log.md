@@ -55,6 +55,8 @@ bucket once those three objects are lost, and a takeover can seal only finitely 
 So an entry that is stored within a few seconds of a renewal precedes that takeover's listing. The date of a renewal is read before it is sent: afterwards, it could be that of a response from after the pause.
 Each shard has its own clock, so an entry on the secondary shard is compared with that shard's date. `models/lost-log-ends.pml` has the rule. No format changes.
 
+On real processes, with a stopped clock and all three objects deleted, `a024a49d` acknowledged a FUA write on a `replicated` volume and lost it. With the fix, that write fails for both classes.
+
 **What remains.** The limit is the lease plus 2 s, and at most 30 s. The loss still needs those three objects and a stopped clock, and now also one of these:
 
 - The store sends no `Date`, or its clock is set back by about the length of the pause. `log_without_its_last_entry_is_fenced_although_the_stores_clock_is_set_back` is expected to fail.

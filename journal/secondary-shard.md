@@ -91,6 +91,20 @@ and one that is not late resets the sum. The limit of one keeps a single very sl
 
 With 3, a stall of about 100 ms activates the shard of a busy log, and so does a latency that doubles and stays. The option then had no use, and was removed. Tests: `independent_tails_do_not_activate_the_secondary_shard` and `lasting_delay_of_the_primary_shard_activates_the_secondary_one`.
 
+Real processes, alternately: `a024a49d` as a release build, and that rule as a debug build, whose cores and read latencies are therefore higher. The reference load ran on 4 servers with 5 volumes each and 4 shards, on four cores of a busy host, for 13 s after a warm-up.
+The last two rows have one server with 24 volumes, whose entries use the [window for large transfers](bulk-transfers-on-slow-links.md#log-entries).
+
+| | Commit p99, ms, before | After | PUTs a second, before | After | Read p99, ms, before | After | Cores, before | After |
+|---|---|---|---|---|---|---|---|---|
+| Amazon S3 profile | 108, 109, 109 | 109, 112, 116 | 106 to 108 | 97, never activated | 8, 12, 13 | 13, 9, 16 | 0.18 | 0.22 |
+| Heavy | 146, 145, 201 | 158, 148, 144 | 120 to 123 | 120 to 122 | 6, 7, 13 | 10, 12, 12 | 0.18 | 0.22 |
+| Slow | 88, 80, 96 | 86, 84, **423** | 119 to 120 | 119, 120, 87 | 23, 8, 29 | 15, 13, 5 | 0.18 | 0.22 |
+| One server, quiet | 81, 80, 86 | 82, 83, 84 | 101 to 102 | 102 | 6, 6, 9 | 7, 7, 8 | 0.36 | 0.45 |
+| One server, heavy | 140, 140, 228 | 179, 163, 142 | 134 to 135 | 128 to 140 | 7, 7, 8 | 9, 8, 8 | 0.39 | 0.45 |
+
+**A failure of that rule.** In the run with 423 ms, the secondary shard was never activated. The delay is an upper quartile of 32 uploads, so eight late ones raise it. If a slow period starts with short stalls, its longer ones are then no longer late.
+`short_stalls_do_not_hide_the_longer_ones_that_follow` is expected to fail. It passes if the weights use a baseline that takes one upload in 16.
+
 ## Bugs
 
 | Found by | Symptom | Cause | Fix and test |

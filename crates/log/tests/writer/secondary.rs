@@ -154,6 +154,27 @@ fn lasting_delay_of_the_primary_shard_activates_the_secondary_one() {
 }
 
 #[test]
+#[should_panic(expected = "assertion failed: read_state(&fixture).await.uses_secondary_shard")]
+fn short_stalls_do_not_hide_the_longer_ones_that_follow() {
+    run_sharded_test(async |fixture| {
+        let source = fixture.add_source(1);
+        commit_batches(&fixture, &source, 40).await;
+        let commit_with_latency = async |latency, count| {
+            fixture.shards[PRIMARY].faults.set_config(FaultConfig::with_latency(latency));
+            commit_batches(&fixture, &source, count).await;
+        };
+        for _ in 0..8 {
+            commit_with_latency(LATENCY * 3, 2).await;
+            commit_with_latency(LATENCY, 2).await;
+        }
+        assert!(!read_state(&fixture).await.uses_secondary_shard);
+        commit_with_latency(LATENCY * 4, 4).await;
+        commit_with_latency(LATENCY, 20).await;
+        assert!(read_state(&fixture).await.uses_secondary_shard);
+    });
+}
+
+#[test]
 fn stall_of_the_primary_shard_delays_a_commit_by_one_repetition() {
     run_sharded_test(async |fixture| {
         let source = stall_primary_briefly(&fixture).await;
