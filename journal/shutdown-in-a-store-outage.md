@@ -14,6 +14,8 @@ which fails their requests. The retained writes would not survive the reboot any
 | Rely on the second signal | An agent, and a gateway that is still resuming, then leave their devices connected. |
 | A timeout of the script's own | It would override an operator's longer `TimeoutStopSec`. |
 
+With `TimeoutStopSec=10` and two dirty mounts, one shutdown under systemd took 202 s: 120 s for the unmount, 10 s for the detach, and about 60 s after the devices were freed, which is the local server's stop timeout.
+
 **Tests.** `shutdown_in_an_outage_frees_the_devices_at_the_stop_timeout`, and the step `shut_down_in_outage` of `scripts/test-package`.
 
 ## The agent outlived the package
