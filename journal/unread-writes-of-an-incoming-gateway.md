@@ -34,7 +34,8 @@ or into a backlog of one of its connections, if the source writes in that time. 
 
 **Tests.** `unread_write_of_an_open_connection_is_ordered_with_the_source`, `waiting_write_does_not_replace_the_write_of_a_source_that_is_continued_at_once`, and with the kernel's driver
 `write_that_waits_in_the_driver_does_not_replace_a_write_of_a_detached_source` and `write_that_waits_for_a_tag_does_not_replace_a_later_write_of_the_source`.
-The simulator's round with two writing hosts now starts its handover with a write and `DISC`, which keeps the tolerance, so that it still commits beside a writing source.
+In half of its draws, the simulator's round with two writing hosts starts its handover with a write and `DISC`, which keeps the tolerance, so that it still commits beside a writing source.
+After a refusal it checks the source's content.
 The new rule has no mutation, since under random failovers the remaining second would be reported too.
 
 ## A forwarder of format version 4 after a refusal

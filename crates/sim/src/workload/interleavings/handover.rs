@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use snapdisk_api::DetachVolumeRequest;
 use snapdisk_attach::{GatewayConfig, GatewayError, StartMode};
 use snapdisk_format::manifest::Manifest;
@@ -215,24 +216,41 @@ impl Round<'_> {
             last_value
         };
         let write_on_incoming = async {
-            // Only a write that a DISC follows can displace a source that still writes.
-            let client = incoming.gateway.connect_client().await?;
-            incoming.gateway.process.pause();
-            drop(client.write(INCOMING_OFFSET, create_block(NEW_VALUE)));
-            runtime.timeout(DELIVERY_DELAY, client.disconnect()).await.ok();
-            drop(client);
-            runtime.sleep(DELIVERY_DELAY).await;
-            incoming.gateway.process.resume();
-            runtime.timeout(MAX_STEP_DELAY, source.gateway.gateway.wait_until_failed()).await.ok();
+            if self.workload.random.draw_bool(0.5) {
+                self.write_before_disconnect(&source, &incoming).await?;
+            }
             incoming.client.write(INCOMING_OFFSET, create_block(NEW_VALUE)).await.ok()?;
             self.restart_volume_owner(name).await
         };
         let (last_value, result) = futures::join!(write_on_source, write_on_incoming);
+        let failure = incoming.gateway.gateway.wait_until_failed().now_or_never();
+        if failure == Some(GatewayError::SourceContinued) {
+            expect_first_block(&source.client, last_value).await?;
+            let data = source.client.read(INCOMING_OFFSET, BLOCK_BYTES as u32).await.ok()?;
+            check_read_result(Ok(data), 0)?;
+            source.client.write(0, create_block(OLD_VALUE)).await.ok()?;
+            runtime.mark_coverage("source_kept_attachment");
+            return Some(());
+        }
         result?;
         // A write that has failed may have been applied.
         let data = incoming.client.read(0, BLOCK_BYTES as u32).await.ok()?;
         self.verify_handover(name, source, incoming, last_value + u8::from(data[0] > last_value))
             .await
+    }
+
+    /// Unlike an ordinary write, one that a DISC follows can displace a source that still writes.
+    async fn write_before_disconnect(&self, source: &Host<'_>, incoming: &Host<'_>) -> Option<()> {
+        let runtime = &self.cluster.runtime;
+        let client = incoming.gateway.connect_client().await?;
+        incoming.gateway.process.pause();
+        drop(client.write(INCOMING_OFFSET, create_block(NEW_VALUE)));
+        runtime.timeout(DELIVERY_DELAY, client.disconnect()).await.ok();
+        drop(client);
+        runtime.sleep(DELIVERY_DELAY).await;
+        incoming.gateway.process.resume();
+        runtime.timeout(MAX_STEP_DELAY, source.gateway.gateway.wait_until_failed()).await.ok();
+        Some(())
     }
 
     async fn verify_handover(
