@@ -52,6 +52,8 @@ pub enum Feature {
     ReversibleExpiry,
     /// [`crate::manifest::Manifest::gateway_idle_milliseconds`].
     GatewayIdleTime,
+    /// The export name of an incoming gateway has the digest of its attachment's identifier.
+    HandoverNameDigest,
     /// [`crate::manifest::LatestAttachment::content_salt`].
     ContentSalt,
     /// [`crate::manifest::Attachment::reported_flush_count`].
@@ -113,7 +115,7 @@ impl Feature {
             Self::SecondaryShard | Self::RecordedRestores => 5,
             Self::Handover => 4,
             Self::GatewayIdleTime | Self::ContentSalt | Self::FlushReports => 5,
-            Self::EarlierHandovers | Self::ReversibleExpiry => 5,
+            Self::EarlierHandovers | Self::ReversibleExpiry | Self::HandoverNameDigest => 5,
         }
     }
 }

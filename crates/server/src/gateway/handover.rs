@@ -27,7 +27,7 @@ pub(super) async fn find_handover_source(
     let attached = Attached {
         owner: node.get_latest_engine().get_incarnation().clone(),
         gateway_token: manifest.gateway_token,
-        name_salt: request.attachment.compute_digest().0,
+        name_salt: volume.compute_handover_name_salt(request.attachment),
         is_single_writer: manifest.settings.is_single_writer,
         sector_size: None,
         source,

@@ -42,7 +42,12 @@ pub enum HandoverCondition {
 }
 
 impl HandoverCondition {
-    fn check_state(self, state: &State, incoming: AttachmentId) -> Result<(), VolumeError> {
+    fn check_state(
+        self,
+        state: &State,
+        incoming: AttachmentId,
+        now: Instant,
+    ) -> Result<(), VolumeError> {
         let refused_arrival = state.get_refused_arrival(incoming);
         match self {
             // A forwarder of format version 4 drops the trigger, so this is either a refused call's copy
@@ -65,6 +70,8 @@ impl HandoverCondition {
                     false => MAX_ORDER_TOLERANCE,
                 };
                 match state.get_last_gateway_write() > Some(time + tolerance) {
+                    // The source's own report can show that its last write was earlier.
+                    true if state.is_write_report_expected(now) => Err(VolumeError::ReplayPending),
                     true => Err(VolumeError::SourceContinued),
                     false => Ok(()),
                 }
@@ -91,6 +98,7 @@ impl Volume {
             let result = self.0.context.runtime.timeout(PREPARATION_TIMEOUT, save).await;
             result.unwrap_or(Err(VolumeError::HandoverTimeout))?;
         }
+        let clock = self.0.context.runtime.clone();
         let check = move |state: &State| {
             let manifest = state.get_manifest();
             match manifest.find_attachment(source.attachment) {
@@ -106,7 +114,7 @@ impl Volume {
                 }
                 None => Err(VolumeError::AttachmentEnded),
             }?;
-            condition.check_state(state, id)
+            condition.check_state(state, id, clock.now())
         };
         self.run_serialized(async move |volume| {
             if volume.get_manifest().find_attachment(id).is_some() {
@@ -132,6 +140,9 @@ impl Volume {
                 // The incoming gateway has already published the name that this salt gives.
                 let endpoint = GatewayEndpoint { id: endpoint, needs_new_export_name: true };
                 update_latest_attachment(manifest, None, Some(endpoint));
+                if let Some(latest) = &mut manifest.latest_attachment {
+                    latest.name_salt = volume.compute_handover_name_salt(id);
+                }
                 Ok::<_, Infallible>(())
             };
             // The log has the source's writes, so the pause lasts one CAS for any number of dirty blocks.
@@ -143,11 +154,11 @@ impl Volume {
                 volume.swap_manifest(next, None, edit).await.map(Some)
             };
             let commit = async {
-                if volume.run_paused(check, commit_without_checkpoint).await?.is_none() {
+                if volume.run_paused(&check, commit_without_checkpoint).await?.is_none() {
                     // The source still writes, or has detached. Under the manifest lock, a wait for the
                     // log would block a release for a whole outage of the log's shard.
                     runtime.mark_coverage("handover_with_checkpoint");
-                    let Ok(()) = volume.checkpoint_exclusively(check, edit).await?;
+                    let Ok(()) = volume.checkpoint_exclusively(&check, edit).await?;
                 }
                 Ok(())
             };
@@ -162,6 +173,15 @@ impl Volume {
             Ok(())
         })
         .await
+    }
+
+    /// Two owners, which may be of different releases, must agree on it: one answers the attach of the
+    /// incoming gateway `id`, and one commits its handover.
+    pub fn compute_handover_name_salt(&self, id: AttachmentId) -> u64 {
+        match self.0.context.store.is_feature_active(Feature::HandoverNameDigest) {
+            true => id.compute_digest().0,
+            false => id.0,
+        }
     }
 
     /// Returns a lower bound for the time since the last write of any gateway.

@@ -12,7 +12,9 @@ use super::device::GuestGateway;
 use super::socket::single_writer::create_previous_release_command;
 use super::socket::{Attachment, attach_volume, expect_chunk, write_chunk};
 use super::{VOLUME, start_cluster};
-use crate::harness::{Cluster, Guest, Process, create_qemu_command, run_command, wait_until};
+use crate::harness::{
+    Cluster, Guest, Process, create_qemu_command, get_repository, run_command, wait_until,
+};
 
 const WRITER_SOURCE: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/attach/handover/writer.S");
@@ -555,4 +557,58 @@ async fn idle_kernel_device_takes_over_at_the_detach_of_the_source() {
     guest
         .run_script("until grep -q 'took the attachment over' gateway.log; do sleep 0.1; done")
         .await;
+}
+
+#[tokio::test]
+async fn export_name_outlasts_a_handover_between_owners_of_two_releases() {
+    let mut cluster = Cluster::start(0).await;
+    cluster.add_server_of_release(Some("snapdisk-format-4")).await;
+    cluster.create_volume(VOLUME, 1 << 30).await;
+    cluster.add_server().await;
+    let move_volume = async |index: usize| {
+        let command = format!("volume move work --to {}", cluster.servers[index].name);
+        cluster.run_cli(&command).await.expect_success();
+    };
+    for index in 0..2 {
+        let _source = attach_volume(&cluster, "work --socket source").await;
+        move_volume(index).await;
+        let mut incoming = attach_volume(&cluster, "work --socket incoming --incoming").await;
+        move_volume(1 - index).await;
+        write_chunk(&incoming.connect_client().await, 0, 1).await;
+        assert!(incoming.process.terminate().await.success());
+        let mut next = attach_volume(&cluster, "work --socket incoming").await;
+        assert_eq!(next.uri, incoming.uri);
+        assert!(next.process.terminate().await.success());
+    }
+}
+
+/// An open bug: such a source does not report its last write, and the manifest's time of it omits the restart.
+#[tokio::test]
+#[should_panic(expected = "the handover was refused")]
+async fn handover_from_a_source_of_format_4_survives_a_restart_of_all_servers() {
+    let mut cluster = start_cluster(1, "").await;
+    let template = cluster.create_command(&["attach", "work", "--socket", "source"]);
+    let mut command =
+        Command::new(get_repository().join("target/test-tools/bin/snapdisk-format-4"));
+    command.args(template.get_args()).current_dir(cluster.get_directory());
+    command.envs(template.get_envs().filter_map(|(key, value)| Some((key, value?))));
+    let mut process = Process::spawn("source", command);
+    let source =
+        Attachment { uri: process.wait_for_line("nbd+unix").await.parse().unwrap(), process };
+    let mut incoming = attach_volume(&cluster, "work --socket incoming --incoming").await;
+    let client = incoming.connect_client().await;
+    write_chunk(&source.connect_client().await, 0, 1).await;
+    // The pause keeps the handover from preceding the shutdown.
+    incoming.process.pause();
+    let write = client.write(0, vec![2; SECTOR_BYTES].into());
+    assert!(cluster.servers[0].process.terminate().await.success());
+    incoming.process.resume();
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    cluster.servers[0].restart().await;
+    if write.await.is_err() {
+        incoming.process.wait_for_exit().await;
+        let log = incoming.process.read_stderr();
+        assert!(!log.contains("source has continued"), "the handover was refused");
+        panic!("{log}");
+    }
 }

@@ -566,6 +566,31 @@ fn write_before_disc_starts_no_handover_after_a_long_partition() {
     });
 }
 
+#[test]
+fn handover_after_a_restart_waits_for_the_report_of_a_late_source() {
+    for is_continued in [false, true] {
+        run_cluster(1, async |cluster| {
+            let source = Host::attach_source(cluster).await;
+            let incoming = Host::attach_incoming(cluster, "incoming").await;
+            set_host_blocked(cluster, "incoming", true);
+            let write = incoming.client.write(0, create_block(3));
+            if is_continued {
+                cluster.sleep(2.0).await;
+                source.write_block(0, 2).await;
+            }
+            source.process.pause();
+            cluster.nodes[0].call(async |server: Server| server.shut_down().await).await.unwrap();
+            cluster.kill_node(0);
+            cluster.sleep(4.0).await;
+            cluster.nodes[0] = cluster.start_node(0).await;
+            set_host_blocked(cluster, "incoming", false);
+            cluster.sleep(15.0).await;
+            source.process.resume();
+            assert_eq!(write.await.is_ok(), !is_continued);
+        });
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum UnreadCause {
     Pause,

@@ -10,6 +10,8 @@ use snapdisk_runtime::Instant;
 use super::State;
 use crate::volume::error::VolumeError;
 
+/// Covers a gateway's search for a new owner, and its discovery of new servers.
+const WRITE_REPORT_TIMEOUT: Duration = Duration::from_secs(30);
 /// After a clean detach, other clients wait this long for a connected incoming gateway to take over.
 const HANDOVER_RESERVATION: Duration = Duration::from_secs(3);
 
@@ -43,6 +45,8 @@ pub(super) struct Users {
     last_gateway_write: Option<Instant>,
     /// An upper bound for the last write of a gateway before this epoch or its replay.
     inherited_gateway_write: Option<Instant>,
+    /// `inherited_gateway_write` is the gateway's own report, and not the manifest's.
+    is_gateway_write_reported: bool,
     /// The last incoming gateway that was refused because of a later write, and the latest
     /// `arrived_at` of its refused calls.
     refused_incoming: Option<(AttachmentId, Duration)>,
@@ -202,6 +206,15 @@ impl State {
     /// A gateway's own report is more exact than the manifest's, which omits the time without an owner.
     pub fn record_reported_gateway_write(&mut self, time: Instant) {
         self.users.inherited_gateway_write = Some(time);
+        self.users.is_gateway_write_reported = true;
+    }
+
+    /// Reports whether only the manifest has the time of the last write, and its gateway may yet report it.
+    pub fn is_write_report_expected(&self, now: Instant) -> bool {
+        self.manifest.attachment.is_some()
+            && !self.has_applied_gateway_write()
+            && !self.users.is_gateway_write_reported
+            && now < self.users.epoch_start + WRITE_REPORT_TIMEOUT
     }
 
     /// Returns the latest `arrived_at` of the refused calls of `incoming`, by that gateway's clock.
