@@ -34,9 +34,18 @@ or into a backlog of one of its connections, if the source writes in that time. 
 
 **Tests.** `unread_write_of_an_open_connection_is_ordered_with_the_source`, `waiting_write_does_not_replace_the_write_of_a_source_that_is_continued_at_once`, and with the kernel's driver
 `write_that_waits_in_the_driver_does_not_replace_a_write_of_a_detached_source` and `write_that_waits_for_a_tag_does_not_replace_a_later_write_of_the_source`.
-In half of its draws, the simulator's round with two writing hosts starts its handover with a write and `DISC`, which keeps the tolerance, so that it still commits beside a writing source.
+In half of its draws, the simulator's round with two writing hosts sends the unconditional call of a gateway of format version 4, so that it still commits beside a writing source.
 After a refusal it checks the source's content.
 The new rule has no mutation, since under random failovers the remaining second would be reported too.
+
+## Two mistakes in that fix
+
+An independent test of it, by a model, found both without a fault.
+
+| Mistake | Correction | Test |
+|---|---|---|
+| A healthy reader with 64 or more requests in flight kept a device from counting as free of writes, so a legitimate migration got EIO. | A sample with many used tags counts later, once more requests than tags have completed and no write has appeared. That relies on the kernel waking a waiter within that many releases. | `reads_that_use_all_tags_and_complete_do_not_prevent_the_handover` |
+| A write before `DISC` had kept the tolerance of 1 s, since it has an exact check of its own. Its handover admitted another connection's write, which has none. | It has the same tolerance as any write. The earliest bound of all waiting writes alone would not do, since the first call may have been sent. A source that writes after it now keeps the volume. | `write_before_disc_does_not_admit_a_write_of_another_connection` |
 
 ## A forwarder of format version 4 after a refusal
 

@@ -112,8 +112,7 @@ impl<'a> FirstWriteGuard<'a> {
         let timeout = arrival + DISCONNECTED_WRITE_TIMEOUT - runtime.now();
         if has_disconnect && !timeout.is_zero() {
             self.client.record_idle_time(arrival);
-            // A refusal would end the gateway, while the exact check below only drops this write.
-            let _write = self.client.register_write(arrival + DISCONNECTED_WRITE_TIMEOUT);
+            let _write = self.client.register_write(runtime.now());
             guard.wait_as_writer(runtime.timeout(timeout, gate.wait_until_open())).await.ok();
         }
         if has_disconnect && gate.is_open() && gate.is_source_idle_since(arrival) {

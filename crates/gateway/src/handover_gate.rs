@@ -12,7 +12,7 @@ use std::time::Duration;
 use snapdisk_runtime::{Instant, Watch};
 
 /// The oldest waiting write has arrived at `time`, or up to `uncertainty` later.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Arrival {
     pub time: Instant,
     pub uncertainty: Duration,
@@ -44,7 +44,10 @@ struct State {
 
 impl State {
     fn get_first_arrival(&self) -> Option<Arrival> {
-        self.socket_writes.iter().copied().chain(self.device_write).min().filter(|_| self.is_closed)
+        let writes = || self.socket_writes.iter().chain(&self.device_write);
+        let time = writes().map(|it| it.time).min().filter(|_| self.is_closed)?;
+        let latest_time = writes().map(|it| it.time + it.uncertainty).min()?;
+        Some(Arrival { time, uncertainty: latest_time - time })
     }
 
     /// Returns `None` without a client.

@@ -612,3 +612,28 @@ async fn handover_from_a_source_of_format_4_survives_a_restart_of_all_servers() 
         panic!("{log}");
     }
 }
+
+#[tokio::test]
+async fn reads_that_use_all_tags_and_complete_do_not_prevent_the_handover() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let mut source = attach_volume(&cluster, "work --socket source").await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, "work --incoming").await;
+    cluster.set_store_faults(json!({ "latency": "50ms" })).await;
+    guest
+        .run_script(
+            "echo 4 >/sys/block/nbd0/queue/nr_requests
+            for _ in {1..4}; do dd if=/dev/nbd0 of=/dev/null bs=4K iflag=direct &>/dev/null & done
+            sleep 2",
+        )
+        .await;
+    write_chunk(&source.connect_client().await, 0, 1).await;
+    guest
+        .run_script(
+            "get_count() { awk '{ print $1 }' /sys/block/nbd0/stat; }
+            end=$(($(get_count) + 100)); until (($(get_count) > end)); do sleep 0.1; done
+            dd if=/dev/zero of=/dev/nbd0 bs=4K count=1 oflag=direct",
+        )
+        .await;
+    assert!(source.process.wait_for_exit().await.success());
+}

@@ -546,9 +546,28 @@ fn first_write_before_disc_does_not_replace_a_later_write_of_the_source() {
             incoming.process.resume();
             set_host_blocked(cluster, "incoming", false);
             assert!(reader.read_u8().await.is_err());
-            incoming.expect_block(0, ABANDONED_VALUE + 1).await;
+            // A paused gateway cannot order the two writes, and so takes over, but drops its own.
+            let holder = if is_paused { incoming } else { source };
+            holder.expect_block(0, ABANDONED_VALUE + 1).await;
         });
     }
+}
+
+#[test]
+fn write_before_disc_does_not_admit_a_write_of_another_connection() {
+    run_cluster(3, async |cluster| {
+        let source = Host::attach_source(cluster).await;
+        let incoming = Host::attach_incoming(cluster, "incoming").await;
+        let transmission = open_transmission(cluster).await;
+        cluster.sleep(2.0).await;
+        let _reader = send_writes_and_half_close(transmission, 1, true).await;
+        cluster.sleep(0.01).await;
+        let write = incoming.client.write(0, create_block(3));
+        cluster.sleep(0.02).await;
+        source.write_block(0, 2).await;
+        assert!(write.await.is_err());
+        source.expect_block(0, 2).await;
+    });
 }
 
 #[test]

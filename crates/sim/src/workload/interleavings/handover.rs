@@ -7,6 +7,8 @@ use snapdisk_api::DetachVolumeRequest;
 use snapdisk_attach::{GatewayConfig, GatewayError, StartMode};
 use snapdisk_format::manifest::Manifest;
 use snapdisk_nbd::Client;
+use snapdisk_protocol::gateway::{Call, Export, HandoverRequest, Refusal, TakenOver};
+use snapdisk_protocol::{Service, call_service, dial_server};
 use snapdisk_workload::BLOCK_BYTES;
 
 use super::gateway::GatewayProcess;
@@ -217,7 +219,7 @@ impl Round<'_> {
         };
         let write_on_incoming = async {
             if self.workload.random.draw_bool(0.5) {
-                self.write_before_disconnect(&source, &incoming).await?;
+                self.take_over_unconditionally(&incoming.gateway).await?;
             }
             incoming.client.write(INCOMING_OFFSET, create_block(NEW_VALUE)).await.ok()?;
             self.restart_volume_owner(name).await
@@ -239,18 +241,28 @@ impl Round<'_> {
             .await
     }
 
-    /// Unlike an ordinary write, one that a DISC follows can displace a source that still writes.
-    async fn write_before_disconnect(&self, source: &Host<'_>, incoming: &Host<'_>) -> Option<()> {
-        let runtime = &self.cluster.runtime;
-        let client = incoming.gateway.connect_client().await?;
-        incoming.gateway.process.pause();
-        drop(client.write(INCOMING_OFFSET, create_block(NEW_VALUE)));
-        runtime.timeout(DELIVERY_DELAY, client.disconnect()).await.ok();
-        drop(client);
-        runtime.sleep(DELIVERY_DELAY).await;
-        incoming.gateway.process.resume();
-        runtime.timeout(MAX_STEP_DELAY, source.gateway.gateway.wait_until_failed()).await.ok();
-        Some(())
+    /// Sends the call of a gateway of format version 4, which also displaces a source that still writes.
+    async fn take_over_unconditionally(&self, incoming: &GatewayProcess<'_>) -> Option<()> {
+        let (state, config) = (incoming.gateway.get_resume_state(), incoming.gateway.get_config());
+        let Export::Volume { volume, attachment } = state.export else { return None };
+        let call = Call::TakeOver(HandoverRequest {
+            volume,
+            source: state.handover_source?,
+            attachment,
+            holder: config.holder.clone(),
+            endpoint: config.endpoint,
+            trigger: None,
+            sent_at: Duration::ZERO,
+            follows_source_end: false,
+        });
+        let network = self.cluster.network.get_host_network(&incoming.host);
+        let exchange = async {
+            let mut handshake = dial_server(&*network, state.servers.first()?).await.ok()?;
+            let result: Result<TakenOver, Refusal> =
+                call_service(&mut handshake, Service::Gateway, &call).await.ok()?;
+            result.ok().map(drop)
+        };
+        self.cluster.runtime.timeout(MAX_FAULT_DURATION, exchange).await.ok()?
     }
 
     async fn verify_handover(
