@@ -57,3 +57,20 @@ fn gateway_outlasts_rejections_while_it_is_idle_and_an_outage_that_follows_them(
         );
     }
 }
+
+/// An open bug: only the search for an owner records rejections, and a handover's call replaces that.
+#[test]
+#[should_panic(expected = "the first write still waits")]
+fn first_write_of_a_rejected_incoming_gateway_fails() {
+    run_long_scenario(
+        |_| {},
+        async |cluster| {
+            let _source = Host::attach_source(cluster).await;
+            let incoming = Host::attach_incoming(cluster, "incoming").await;
+            restart_on_bucket(cluster, Arc::new(MemoryStore::new())).await;
+            let write = incoming.client.write(0, create_block(2));
+            cluster.sleep(400.0).await;
+            write.now_or_never().expect("the first write still waits").unwrap_err();
+        },
+    );
+}
