@@ -257,6 +257,7 @@ Each topic lists its basic designs first.
 - [A device without a resume did not resend its requests for a day](volatile-device-resent-no-request.md)
 - [A crash of its gateway failed the mount of a deleted snapshot](crash-failed-a-deleted-snapshots-mount.md)
 - [After a PUT that never committed, each DELETE of an agent waited 3 s](delete-after-an-uncommitted-put.md)
+- [A host's shutdown in a store outage took 15 to 23 minutes](shutdown-in-a-store-outage.md)
 
 ## Write order and abandoned writes
 
@@ -299,6 +300,7 @@ Each topic lists its basic designs first.
 - [A client of `NAME` reconnected to older content than it had read](reader-of-a-bare-name-saw-a-rollback.md)
 - [Connections that were reset before `accept` blocked the NBD port](reset-before-accept.md)
 - [Several connections commit more slowly than one](waits-of-several-connections.md)
+- [A moved connection to a bare name made a failover refuse snapshots](bare-name-enabled-the-write-cache.md)
 
 ## Administration requests
 
@@ -393,6 +395,7 @@ Each topic lists its basic designs first.
 - [A lost export record admitted an old client to other content](lost-export-record.md)
 - [The loss of an idle volume's manifest lost a month of its scheduled snapshots](lost-manifest-hid-scheduled-snapshots.md)
 - [`check` took minutes after a failover of replicated volumes](check-after-a-replicated-failover.md)
+- [A revoked replicated log stayed for ever after the loss of its member entry](revoked-log-without-a-member-entry.md)
 
 ## Copies and restores of a bucket
 

@@ -45,7 +45,7 @@ pub use failure_detection::exit_detection::VoteOnExit;
 pub use failure_detection::{FailureDetector, OwnerLoss};
 pub use load::LoadMeter;
 pub use membership::identity::{Identity, IdentityError};
-pub use membership::{Membership, iterate_ring};
+pub use membership::{Membership, has_member_entry, iterate_ring};
 pub use node::{Node, NodeEnvironment, Phase};
 pub use peer_sets::{FenceLog, JoinPeerSet, PeerHeartbeat};
 pub use peers::Peers;

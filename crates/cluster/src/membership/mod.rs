@@ -57,6 +57,15 @@ impl Member {
     }
 }
 
+/// Without that entry, no server monitors the incarnation's logs.
+pub async fn has_member_entry(
+    store: &Store,
+    log: snapdisk_format::LogId,
+) -> Result<bool, ObjectError> {
+    let entries = store.list_all(MEMBER_PREFIX, None).await?;
+    Ok(entries.iter().filter_map(|it| parse_member_key(&it.key)).any(|member| member.log == log))
+}
+
 pub(crate) async fn add_member(store: &Store, member: &Incarnation) -> Result<(), ObjectError> {
     Ok(store.create_immutable(&get_member_key(member), Bytes::from_static(MEMBER_CONTENT)).await?)
 }

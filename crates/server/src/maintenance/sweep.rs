@@ -6,12 +6,12 @@ use std::collections::BTreeSet;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use snapdisk_api::Problem;
-use snapdisk_cluster::Node;
+use snapdisk_cluster::{Node, has_member_entry};
 use snapdisk_format::catalog::{Pin, VOLUMES_PREFIX, get_volume_prefix, parse_volume_id};
 use snapdisk_format::keys::{
     ENTRY_COPIES_PREFIX, LOGS_PREFIX, get_manifest_key, parse_object_or_copy_key,
 };
-use snapdisk_format::log::SEAL_LENGTH;
+use snapdisk_format::log::{LogPhase, SEAL_LENGTH};
 use snapdisk_format::manifest::VolumeState;
 use snapdisk_format::{LogId, ObjectId, VolumeId};
 use snapdisk_log::rebuild::{read_or_rebuild_log_state, read_set_record};
@@ -91,7 +91,7 @@ async fn select_undeleted_volumes(
     Ok(reads.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
 }
 
-/// Also closes a rebuilt replicated log, which has no monitor if its member entry is gone.
+/// Also closes a rebuilt or revoked replicated log, which has no monitor if its member entry is gone.
 pub(super) async fn sweep_log(node: &Node, log: LogId) -> Result<(), CloseError> {
     let (runtime, store) = (&node.runtime, &node.store.limit_retries());
     let state = match read_or_rebuild_log_state(runtime, store, log).await {
@@ -104,7 +104,9 @@ pub(super) async fn sweep_log(node: &Node, log: LogId) -> Result<(), CloseError>
         }
         result => result?,
     };
-    if state.is_rebuilt {
+    let is_revoked = state.replication.is_some() && state.phase == LogPhase::Revoked;
+    if state.is_rebuilt || is_revoked && !has_member_entry(store, log.get_incarnation_log()).await?
+    {
         close_replicated_log(runtime, store, node, log, state.clone()).await?;
     }
     collect_log(runtime, store, log).await?;

@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use snapdisk_api::{ErrorCode, GcRequest, RequestId, RestoreVolumeRequest};
 use snapdisk_emulator::FaultConfig;
+use snapdisk_format::LogId;
 use snapdisk_format::keys::{get_log_state_key, get_manifest_key, get_replica_set_key};
-use snapdisk_log::takeover::read_log_state;
+use snapdisk_format::log::{LogPhase, LogState};
+use snapdisk_log::takeover::{close_log, read_log_state};
 use snapdisk_nbd::Client;
+use snapdisk_records::swap_record;
 use snapdisk_server::{Server, ServerConfig};
 
 use super::{connect_replicated_volume, declare_lost, get_status};
@@ -201,6 +204,27 @@ fn tail_survives_the_loss_of_the_closed_state_that_selected_it() {
 
 #[test]
 fn collection_closes_a_rebuilt_log_without_a_member_entry() {
+    expect_collection_to_close_log(async |cluster, _| {
+        damage_replicated_state(cluster, Damage::Missing).await;
+    });
+}
+
+#[test]
+fn collection_closes_a_revoked_log_without_a_member_entry() {
+    expect_collection_to_close_log(async |cluster, log| {
+        let Cluster { runtime, store, .. } = cluster;
+        let state = read_log_state(store, log).await.unwrap();
+        close_log(runtime, store, log, state, runtime.now()).await.unwrap();
+        let log = log.get_replicated_log();
+        let state = read_log_state(store, log).await.unwrap();
+        let (phase, version) = (LogPhase::Revoked, state.version + 1);
+        let revoked = LogState { phase, version, ..state.value };
+        swap_record(store, &get_log_state_key(log), Some(&state.etag), revoked).await.unwrap();
+    });
+}
+
+/// `change_states` gets the log of a dead owner whose member entry is lost.
+fn expect_collection_to_close_log(change_states: impl AsyncFn(&Cluster, LogId)) {
     run_configured_cluster(3, configure_server, async |cluster| {
         commit_value(&connect_replicated_volume(cluster, 0, VOLUME, VOLUME_BYTES).await, 1).await;
         cluster.sleep(1.0).await;
@@ -208,7 +232,7 @@ fn collection_closes_a_rebuilt_log_without_a_member_entry() {
         let log = cluster.read_manifest(VOLUME).await.owner.unwrap().log;
         let entry = cluster.objects.list_objects(&format!("cluster/members/{log}")).remove(0);
         cluster.damage_object(entry.key, Damage::Missing).await;
-        damage_replicated_state(cluster, Damage::Missing).await;
+        change_states(cluster, log).await;
         // No acquisition closes the log either.
         let manifest_key = get_manifest_key(cluster.read_manifest(VOLUME).await.id);
         cluster.damage_object(manifest_key, Damage::Missing).await;
