@@ -103,7 +103,7 @@ The last two rows have one server with 24 volumes, whose entries use the [window
 | One server, heavy | 140, 140, 228 | 179, 163, 142 | 134 to 135 | 128 to 140 | 7, 7, 8 | 9, 8, 8 | 0.39 | 0.45 |
 
 **A failure of that rule.** In the run with 423 ms, the secondary shard was never activated. The delay is an upper quartile of 32 uploads, so eight late ones raise it. If a slow period starts with short stalls, its longer ones are then no longer late.
-`short_stalls_do_not_hide_the_longer_ones_that_follow` is expected to fail. It passes if the weights use a baseline that takes one upload in 16.
+The weights now use a baseline that takes one upload in 16, and so adapts in about 3 s. `short_stalls_do_not_hide_the_longer_ones_that_follow` is the test. Both tables predate that baseline.
 
 ## Bugs
 

@@ -10,6 +10,10 @@ const SAMPLE_WEIGHT: f64 = 1.0 / 128.0;
 /// Consecutive late uploads with this total weight activate the secondary shard. The weight of one grows from
 /// zero at its delay to one at twice that. A hedge covers an independent tail, whose uploads are rarely consecutive.
 const ACTIVATION_WEIGHT: f64 = 3.0;
+/// The baseline for those weights has the first uploads, and then one in this many. So it outlasts the first
+/// seconds of a slow period, whereas the delay of a repetition adapts within eight uploads.
+const BASELINE_INTERVAL: u64 = 16;
+const INITIAL_BASELINE_COUNT: u64 = 32;
 /// The secondary shard stays active for this long after that weight was last reached.
 const ACTIVE_DURATION: Duration = Duration::from_secs(60);
 /// Above this share of late entries, each entry is sent to both shards at once.
@@ -33,6 +37,8 @@ pub(crate) const UPLOAD_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct RepeatPolicy {
     primary_latencies: LatencyTracker,
     secondary_latencies: LatencyTracker,
+    baseline_latencies: LatencyTracker,
+    primary_upload_count: u64,
     late_share: f64,
     late_repeat_share: f64,
     consecutive_late_weight: f64,
@@ -116,9 +122,15 @@ impl RepeatPolicy {
     pub fn record_primary_upload(&mut self, now: Instant, size_bytes: u64, latency: Duration) {
         self.late_share *= 1.0 - SAMPLE_WEIGHT;
         self.late_repeat_share *= 1.0 - SAMPLE_WEIGHT;
-        match self.find_delay(size_bytes).filter(|&it| (it..UPLOAD_TIMEOUT).contains(&latency)) {
+        let is_late = |&delay: &Duration| (delay..UPLOAD_TIMEOUT).contains(&latency);
+        let delay = self.find_delay(size_bytes);
+        if delay.as_ref().is_some_and(is_late) {
+            self.late_share += SAMPLE_WEIGHT;
+        }
+        let baseline_delay = self.baseline_latencies.get_hedge_delay(size_bytes);
+        let delay = delay.unwrap_or(Duration::MAX).min(baseline_delay);
+        match Some(delay).filter(|it| *it <= MAX_REPEAT_DELAY && is_late(it)) {
             Some(delay) => {
-                self.late_share += SAMPLE_WEIGHT;
                 self.consecutive_late_weight += (latency.div_duration_f64(delay) - 1.0).min(1.0);
             }
             None => self.consecutive_late_weight = 0.0,
@@ -127,5 +139,11 @@ impl RepeatPolicy {
             self.needed_until = now + ACTIVE_DURATION;
         }
         self.primary_latencies.record_latency(size_bytes, latency);
+        self.primary_upload_count += 1;
+        if self.primary_upload_count <= INITIAL_BASELINE_COUNT
+            || self.primary_upload_count.is_multiple_of(BASELINE_INTERVAL)
+        {
+            self.baseline_latencies.record_latency(size_bytes, latency);
+        }
     }
 }

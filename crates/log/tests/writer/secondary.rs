@@ -154,7 +154,6 @@ fn lasting_delay_of_the_primary_shard_activates_the_secondary_one() {
 }
 
 #[test]
-#[should_panic(expected = "assertion failed: read_state(&fixture).await.uses_secondary_shard")]
 fn short_stalls_do_not_hide_the_longer_ones_that_follow() {
     run_sharded_test(async |fixture| {
         let source = fixture.add_source(1);
