@@ -1,6 +1,6 @@
 # Review of the tests that changed with the fixes of hangs and stalls
 
-A model that wrote none of them read each change to an existing test, fixture, simulator check, required counter, mutation or model from `a024a49d` to `7c7edd06`, each new `#[ignore]` and `should_panic`,
+A model that wrote none of them read each change to an existing test, fixture, simulator check, required counter, mutation or model from `a024a49d` to `83888b2d`, each new `#[ignore]` and `should_panic`,
 and each changed promise of the manual. It ran no test. The restorations of earlier tests have [their own verdicts](restored-fault-tests.md).
 
 | Test, check or promise | Change | As strict as before? |
@@ -23,7 +23,7 @@ and each changed promise of the manual. It ran no test. The restorations of earl
 | The log's fixtures, the simulator's settings, two mutations | `secondary_shard` is gone, and was always on. The mutations follow the source. | Yes |
 | `snapshot_of_a_replicated_volume_needs_no_shard_of_its_owners_log` | A regression test with the same limit, a backlog, and a check of the content | Stricter |
 | `models/release-without-lease.pml` | Replicas, a checkpoint, and two more variants that must fail | Stricter |
-| `outage_of_one_shard_stops_no_checkpoint_on_another` | Its body is a helper. | Yes |
+| `outage_of_one_shard_stops_no_checkpoint_on_another`, `collection_closes_a_rebuilt_log_without_a_member_entry` | Their bodies are helpers. | Yes |
 | `first_write_before_disc_does_not_replace_a_later_write_of_the_source` | After a partition, it reads through the source. | Yes. It requires the same data, and one exact holder in each case. |
 | `short_stalls_do_not_hide_the_longer_ones_that_follow` | A new expected failure | **Looser: it accepts a regression.** [The new activation](secondary-shard.md) missed a slow shard in one measured run of three, with a p99 of 423 ms instead of under 100. A known correction is not applied. |
 | New expected failures and one new `#[ignore]` | Recorded bugs and limits that had no test, and new finds; a run of two hours | Yes, except for the previous row. None was a passing test. |
