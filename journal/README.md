@@ -48,12 +48,15 @@ Each topic lists its basic designs first.
 - [Two stalls with `commit_mode = checkpoint-per-flush`](checkpoint-per-flush.md)
 - [One design for all checkpoints of a server](checkpoint-scheduling.md)
 - [Checkpoints stayed collapsed after an overload](checkpoints-after-an-overload.md)
-- [Checkpoints on a slow shard are cancelled, and its quiet volumes are slowed](checkpoints-on-a-slow-shard.md)
+- [Checkpoints on a slow shard were cancelled, and the wrong volumes were slowed](checkpoints-on-a-slow-shard.md)
 - [Concurrent checkpoints exceeded the memory limit](concurrent-checkpoints-exceeded-the-memory-limit.md)
 - [One shard's outage stopped the checkpoints on all shards](failed-shard-stopped-all-checkpoints.md)
 - [One volume's failing uploads delayed the large commits of others](failing-uploads-of-one-volume.md)
 - [One crash stalled all writes of the successor](successor-stalled-after-a-failover.md)
 - [Repeating late entries on a secondary shard](secondary-shard.md)
+- [What is held across a call to the store](audit-of-shared-resources.md)
+- [The volumes of a failed shard held the memory of all others](memory-of-a-failed-shard.md)
+- [A lightly loaded server paced its log entries](burst-of-the-pacer.md)
 
 ## Ownership and takeover
 
@@ -117,6 +120,7 @@ Each topic lists its basic designs first.
 - [Slow uploads delayed replicated writes beyond half a second](slow-uploads-missed-half-a-second.md)
 - [Stalled reads stopped a gateway's replicated commits](stalled-reads-stopped-a-gateways-commits.md)
 - [After an outage, new replicated writes wait for the backlog](backlog-delays-new-writes.md)
+- [`replicated` volumes waited for the shard of their owner's log](replicated-volumes-without-their-log.md)
 
 ## Moves, drains and shutdowns
 
@@ -141,7 +145,7 @@ Each topic lists its basic designs first.
 - [Slow servers are judged by what their commits wait](slow-servers.md)
 - [The pause of a move](pause-of-a-move.md)
 - [A slow move closed a plain connection](slow-move-closes-a-connection.md)
-- [A burst of attachments is placed unevenly](uneven-bursts-of-attachments.md)
+- [A burst of attachments was placed unevenly](uneven-bursts-of-attachments.md)
 - [`drain` neither ended nor named a volume whose uploads failed](drain-waited-for-a-failing-volume.md)
 
 ## Gateways
@@ -181,6 +185,7 @@ Each topic lists its basic designs first.
 - [Unread writes of an incoming gateway replaced later writes of the source](unread-writes-of-an-incoming-gateway.md)
 - [A rejected gateway blocked its device for a day](rejected-gateway-blocked-its-device.md)
 - [A resume after the expiry discarded its writes if the host was cut off from the owner](relocation-after-an-expiry.md)
+- [A restart of the only server refused a legitimate handover](restart-refused-a-handover.md)
 
 ## Kernel devices and hosts
 
@@ -288,6 +293,8 @@ Each topic lists its basic designs first.
 - [A write behind a closed receive window lost its age](write-behind-a-closed-window.md)
 - [A reload made a gateway drop the writes before a sole client's DISC](writes-before-disc-after-a-reload.md)
 - [After a release, replies waited for their own connections' backlog](replies-waited-for-their-own-backlog.md)
+- [A short stop of a clock in a slow move hid an abandoned write](short-clock-stop-in-a-slow-move.md)
+- [A move drops a write that precedes DISC and a half-close](move-drops-write-before-disc.md)
 
 ## NBD connections
 
@@ -423,6 +430,7 @@ Each topic lists its basic designs first.
 - [The check of an empty listing read delete markers and foreign keys](empty-listing-left-its-directory.md)
 - [Bulk transfers congested a slow link](bulk-transfers-on-slow-links.md)
 - [After a short outage, ordinary stalls limited uncached reads for a minute](stalls-limited-reads-after-an-outage.md)
+- [One volume's failing reads stopped the reads of its whole shard](failing-requests-of-one-volume.md)
 
 ## Credentials and TLS
 
