@@ -1,6 +1,6 @@
 # Review of the tests that changed with the fixes of hangs and stalls
 
-A model that wrote none of them read each change to an existing test, fixture, simulator check, required counter, mutation or model from `a024a49d` to `83888b2d`, each new `#[ignore]` and `should_panic`,
+A model that wrote none of them read each change to an existing test, fixture, simulator check, required counter, mutation or model from `a024a49d` to `b19e71c7`, each new `#[ignore]` and `should_panic`,
 and each changed promise of the manual. It ran no test. The restorations of earlier tests have [their own verdicts](restored-fault-tests.md).
 
 | Test, check or promise | Change | As strict as before? |
@@ -25,8 +25,8 @@ and each changed promise of the manual. It ran no test. The restorations of earl
 | `models/release-without-lease.pml` | Replicas, a checkpoint, and two more variants that must fail | Stricter |
 | `outage_of_one_shard_stops_no_checkpoint_on_another`, `collection_closes_a_rebuilt_log_without_a_member_entry` | Their bodies are helpers. | Yes |
 | `first_write_before_disc_does_not_replace_a_later_write_of_the_source` | After a partition, it reads through the source. | Yes. It requires the same data, and one exact holder in each case. |
-| `short_stalls_do_not_hide_the_longer_ones_that_follow` | A new expected failure | **Looser: it accepts a regression.** [The new activation](secondary-shard.md) missed a slow shard in one measured run of three, with a p99 of 423 ms instead of under 100. A known correction is not applied. |
-| New expected failures and one new `#[ignore]` | Recorded bugs and limits that had no test, and new finds; a run of two hours | Yes, except for the previous row. None was a passing test. |
+| `short_stalls_do_not_hide_the_longer_ones_that_follow` | A new expected failure | **It accepted a regression** of [the new activation](secondary-shard.md). That is now fixed, and the same body is a regression test. The measurement that showed it has not been repeated. |
+| New expected failures and one new `#[ignore]` | Recorded bugs and limits that had no test, and new finds; a run of two hours | Yes. None was a passing test. |
 | `promises.md`, Integrity | A lost "cache" became lost "cached data". | **Weaker, to match the product.** The cache directory also witnesses a restore of the bucket. |
 | `promises.md`, limits of the fault model | A limit can also be a bug of the kernel, or a fact that no server has. | **Weaker, to match the product.** The table already had such rows. A killed gateway, a reboot without `--host-id`, a lost host's hold and an absent clone join them, and are not fixed. |
 | `architecture.md`, `operations.md` | A takeover can wait for a peer. An uploaded tail has one copy. | **Weaker, to match the product.** The earlier statements were false. |

@@ -67,3 +67,20 @@ even before the outage. `commits_end_soon_after_an_outage_of_slow_shards` remain
 **Tests.** `commits_and_leases_recover_on_shards_that_an_outage_has_saturated` again limits the median in each seed. The ignored expected failure for that median is deleted: none of 64 seeds shows it, though its 256 were not run.
 
 **Cost.** After an outage, reads on a shard that has become slower for another reason run one at a time for up to 24 times that additional delay.
+
+## The margins after the fixes of hangs
+
+At `9accf895`, `no_commit_starves_on_shards_that_an_outage_has_saturated` failed with a median of 10.9 s in seed 6. The suspect was [the later detection of a queue](stalls-limited-reads-after-an-outage.md).
+Three rules for it were compared on a development tree, in the seeds 0 to 31:
+
+| A run of delayed requests is a queue | Mean of the medians, s | Highest median, s | Longest commit, s |
+|---|---|---|---|
+| At once, as before | 7.17 | 8.6 | 36.7 |
+| **Once one was sent after the first had completed** | 7.29 | 8.8 | 36.1 |
+| After 1.5 times the base latency | 7.27 | 8.7 | 36.1 |
+
+The last two rows omit seed 13. So that rule costs about 0.1 s, and does not explain the failure. **No fix was made for it.** Later changes altered the random draws, and at `73030edf` the seeds 0 to 47 have medians of 4.8 to 9.6 s.
+Seed 35 has a commit of 42.6 s, outside CI's 16 seeds. Any change of timing can still fail that test.
+
+**A read can starve too.** In seed 13 of that tree, with either new rule, a read from just before the outage had no answer after 120 s. Its volume committed again within a second of the outage's end, but completed few reads.
+Two attempts to rebalance it timed out after 30 s, and the third moved it 86 s after the outage. No store request or fetch was older than 3 s at the timeout. Where that read waited was not found, and none of the 48 later seeds shows it.

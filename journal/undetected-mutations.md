@@ -55,3 +55,12 @@ Four others still survive. The reasons are by reading.
 | `owner-seal-keeps-lease` | A read now needs a heartbeat round, which a seal may stop without the fence of the lease. |
 | `resume-ignores-sent-detach` | The resumed gateway must connect before the killed one's detach arrives. |
 | `stalled-task-keeps-its-slot` | Few seeds hang as many volumes as there are slots. |
+
+## A partial run for format version 5
+
+The machine's spare time sufficed for 136 of the 288 mutations at `595381dc`, each with the seeds 0..120. A seed detected 124. These survived that short range, and have had no longer search:
+
+`acknowledged-end-ignored`, `backup-builds-on-recovered-backup`, `body-length-not-compared-with-listing`, `close-of-connection-ignored`, `damaged-spill-ignored`, `detach-without-fence`,
+`gap-of-rebuilt-log-not-sealed`, `handover-after-other-attachment`, `handover-before-replay`, `incoming-read-confirmed-by-peers`, `inherited-mark-replaced` and `log-entry-drops-write-hash`.
+
+The same build ran the seeds 1000000..1006000. One [failed](revoked-log-without-a-member-entry.md).
