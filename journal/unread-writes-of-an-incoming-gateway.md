@@ -44,8 +44,12 @@ An independent test of it, by a model, found both without a fault.
 
 | Mistake | Correction | Test |
 |---|---|---|
-| A healthy reader with 64 or more requests in flight kept a device from counting as free of writes, so a legitimate migration got EIO. | A sample with many used tags counts later, once more requests than tags have completed and no write has appeared. That relies on the kernel waking a waiter within that many releases. | `reads_that_use_all_tags_and_complete_do_not_prevent_the_handover` |
+| A healthy reader with 64 or more requests in flight kept a device from counting as free of writes, so a legitimate migration got EIO. | Withdrawn, so this is open; see below. | `reads_that_use_all_tags_and_complete_do_not_prevent_the_handover` |
 | A write before `DISC` had kept the tolerance of 1 s, since it has an exact check of its own. Its handover admitted another connection's write, which has none. | It has the same tolerance as any write. The earliest bound of all waiting writes alone would not do, since the first call may have been sent. A source that writes after it now keeps the volume. | `write_before_disc_does_not_admit_a_write_of_another_connection` |
+
+**The withdrawn correction** let a sample with many used tags count later, once more requests than tags had completed and no write had appeared. Another independent test, by a model, showed that it lost a saved write:
+with 900 slow readers and 128 tags, a write waited for seconds, and then replaced the source's later one, in two runs of two. The count of waiters has no bound, and the driver does not show it. A needless refusal is the smaller harm, so
+its test is an expected failure, and the loss has no regression test yet. Left to try: order the write against a probe that the gateway itself queues on the device.
 
 ## A forwarder of format version 4 after a refusal
 

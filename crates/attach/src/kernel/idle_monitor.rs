@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use snapdisk_runtime::{Instant, Task};
+use snapdisk_runtime::Task;
 
 use super::device_path::DevicePath;
-use super::request_load::TagUse;
+use super::request_load::may_have_pending_write;
 use crate::nbd_gateway::NbdGateway;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
@@ -20,8 +20,6 @@ struct IdleMonitor<F> {
     path: DevicePath,
     is_socket_open: F,
     idle_sample_count: u32,
-    /// A sample in which a write may have waited for a tag, with its count of completed requests.
-    busy_sample: Option<(Instant, u64)>,
 }
 
 impl<F: Fn() -> bool> IdleMonitor<F> {
@@ -33,23 +31,10 @@ impl<F: Fn() -> bool> IdleMonitor<F> {
         }
         runtime.sleep(SAMPLE_INTERVAL).await;
         let now = runtime.now();
-        let tags = TagUse::measure_device(self.path);
-        let has_no_write = (self.is_socket_open)() && !tags.has_pending_write;
-        let is_idle = has_no_write && !tags.may_have_waiter();
+        let is_idle = (self.is_socket_open)() && !may_have_pending_write(self.path);
         self.idle_sample_count = if is_idle { self.idle_sample_count + 1 } else { 0 };
         if self.idle_sample_count >= MIN_IDLE_SAMPLE_COUNT {
             device.record_idle_kernel_device(now);
-            self.busy_sample = None;
-        } else if has_no_write {
-            // A write that waited at that sample would have a tag, now that each has been freed.
-            let is_passed =
-                |(_, count): &mut (_, u64)| tags.completed_count > *count + tags.tag_count;
-            if let Some((time, _)) = self.busy_sample.take_if(is_passed) {
-                device.record_idle_kernel_device(time);
-            }
-            self.busy_sample.get_or_insert((now, tags.completed_count));
-        } else {
-            self.busy_sample = None;
         }
         true
     }
@@ -61,13 +46,8 @@ pub(super) async fn start_idle_monitor(
     path: DevicePath,
     is_socket_open: impl Fn() -> bool + Send + 'static,
 ) -> Task<()> {
-    let mut monitor = IdleMonitor {
-        gateway: gateway.clone(),
-        path,
-        is_socket_open,
-        idle_sample_count: 0,
-        busy_sample: None,
-    };
+    let mut monitor =
+        IdleMonitor { gateway: gateway.clone(), path, is_socket_open, idle_sample_count: 0 };
     for _ in 0..MIN_IDLE_SAMPLE_COUNT {
         monitor.take_next_sample().await;
     }

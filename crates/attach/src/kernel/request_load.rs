@@ -63,31 +63,14 @@ impl RequestLoad {
     }
 }
 
-/// The use of a device's tags at one time. An unreadable counter counts as zero.
-pub(super) struct TagUse {
-    pub tag_count: u64,
-    pub completed_count: u64,
-    pub pending_read_count: u64,
-    /// The driver has sent a write or a discard that is unanswered.
-    pub has_pending_write: bool,
-}
-
-impl TagUse {
-    pub fn measure_device(path: DevicePath) -> Self {
-        let completed_count = RequestLoad::measure_device(path).completed_count;
-        let pending_counts = read_counters(path, "inflight");
-        Self {
-            tag_count: read_counters(path, "queue/nr_requests").iter().sum(),
-            completed_count,
-            pending_read_count: pending_counts.first().copied().unwrap_or_default(),
-            has_pending_write: pending_counts.get(1).is_some_and(|&count| count > 0),
-        }
-    }
-
-    /// The kernel wakes the waiters in batches, so one free tag does not show that there is none.
-    pub fn may_have_waiter(&self) -> bool {
-        self.pending_read_count > 0 && 2 * self.pending_read_count >= self.tag_count
-    }
+/// Reports whether the driver has sent a write or a discard that is unanswered, or may hold one that
+/// waits for a tag. An unreadable counter counts as zero.
+pub(super) fn may_have_pending_write(path: DevicePath) -> bool {
+    let [read_count, write_count] = read_counters(path, "inflight")[..] else { return false };
+    // The kernel wakes the waiters in batches, so one free tag proves nothing.
+    let are_tags_used =
+        || read_counters(path, "queue/nr_requests").first() <= Some(&(2 * read_count));
+    write_count > 0 || (read_count > 0 && are_tags_used())
 }
 
 fn read_counters(path: DevicePath, attribute: &str) -> Vec<u64> {
