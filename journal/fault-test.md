@@ -187,3 +187,8 @@ Debug builds with 4 volumes, on machines of 8 cores that simulations oversubscri
 | `d835557` | `--planned --durability mixed --servers 4` | 8 | 361,649 | 0 / 158 |
 | `3419f5f` | `--durability mixed` | 6 | 196,299 | 56 / 18 |
 | `3419f5f` | `--durability mixed --servers 4` | 6 | 284,219 | 64 / 26 |
+
+## Long runs before format version 4
+
+With `--durability mixed`, a run of one hour passed at commit `3c53216` with 2.9 million checked replies, and two of 30 minutes at `55d3a9f`.
+An independent checker found no lost saved write or wrong read there in 16 runs, 8 of them with TLS, of 756,832 requests and 948 faults.
