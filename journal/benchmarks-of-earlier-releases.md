@@ -509,3 +509,32 @@ These are simulated times, on a link of 1 Gbit/s to a store with 50 ms of latenc
 | Checkpoints | 112 ms | 90 ms |
 | Compaction | 77 ms | 63 ms |
 | Cold sequential reads | 227 ms | 69 ms |
+
+## Noisy neighbours
+
+These predate format version 4.
+
+`DURATION=20 scripts/run-isolation-benchmark` runs the reference load and another volume's cold reads beside each
+neighbour, on a server with 2 cores of an AMD EPYC host and a store with 50 ms of latency. Each figure is one run:
+
+| Neighbour | Commit p99, ms | Longest cold read, ms |
+|---|---|---|
+| None | 75, 76 | 102, 103 |
+| 4 sequential writers | 76, 76 | 104, 105 |
+| 4 cold sequential readers | 88, 81, 78 | 115, 108, 108 |
+| Small cold reads on 160 connections at depth 128 | 75, 76, 76 | 103, 102, 102 |
+| The same at depth 1,024 | 75, 75, 76, 76 | 102, 107, 104, 103 |
+| 18,000 forks, 1,000 at a time | 84, 90 | 104, 105 |
+
+## Throttling
+
+These are from commit `81dc1b1c`.
+
+| Writes a second allowed for each server | Busy servers on one partition | Commit p50 | p99 | Longest | PUTs refused |
+|---|---|---|---|---|---|
+| no limit | | 53 ms | 75 ms | 77 ms | 0% |
+| 23 | 150 | 112 ms | 429 ms | 1.0 s | 12% |
+| 12 | 300 | 206 ms | 546 ms | 0.9 s | 33% |
+
+`throttled_servers_batch_more_and_keep_their_leases` prints these figures. It runs six servers of `store` volumes in virtual time, with a proportional
+limit and 50 ms of store latency. None was fenced, and all data was read back. Amazon S3 itself was not tested.

@@ -78,7 +78,7 @@ pub enum Command {
         /// The complete or incomplete backups to remove
         #[arg(value_name = "ID")]
         backups: Vec<u64>,
-        /// Remove all but this many backups of each cluster and each list of volumes
+        /// Remove each backup that this many later ones of the same cluster and volumes supersede
         #[arg(long, value_name = "COUNT")]
         keep: Option<u32>,
         /// Report what would be deleted, and change nothing
@@ -93,10 +93,11 @@ pub struct LocationArguments {
     /// The bucket of the backups
     #[arg(long, value_name = "s3://BUCKET[/PREFIX]")]
     location: String,
-    /// The URL of its S3-compatible service [default: that of the cluster's store]
+    /// The URL of its S3-compatible service [default: the servers'
+    /// $SNAPDISK_BACKUP_AWS_ENDPOINT_URL, or that of their store]
     #[arg(long, value_name = "URL")]
     endpoint: Option<String>,
-    /// Its region [default: that of the cluster's store]
+    /// Its region [default: the servers' $SNAPDISK_BACKUP_AWS_REGION, or that of their store]
     #[arg(long)]
     region: Option<String>,
 }

@@ -8,7 +8,8 @@ use snapdisk_api::{ServerState, ServerStatus};
 use crate::client::ClientOptions;
 use crate::output::{format_size, format_table};
 
-/// Move all volumes and replicas off a server, which then takes no new ones until it restarts
+/// Move all volumes and replicas off a server, which until its restart takes a volume only if no
+/// other can
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  snapdisk drain server-2")]
 pub struct DrainArguments {

@@ -1,7 +1,7 @@
 //! The space that 60 days of writes take, with nightly snapshots kept for 30 days.
 //!
 //! To run the measurement `compare_policies` or `measure_large_volume`:
-//! `cargo test --release -p snapdisk-engine --test life_cycle NAME -- --ignored --nocapture`
+//! `cargo test --release -p snapdisk-maintenance --test life_cycle NAME -- --ignored --nocapture`
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;

@@ -18,10 +18,11 @@ pub struct Arguments {
     /// The bucket of the backups
     #[arg(long, value_name = "s3://BUCKET[/PREFIX]", requires_all = ["every", "keep"])]
     location: Option<String>,
-    /// The URL of its S3-compatible service [default: that of the cluster's store]
+    /// The URL of its S3-compatible service [default: the servers'
+    /// $SNAPDISK_BACKUP_AWS_ENDPOINT_URL, or that of their store]
     #[arg(long, value_name = "URL", requires = "location")]
     endpoint: Option<String>,
-    /// Its region [default: that of the cluster's store]
+    /// Its region [default: the servers' $SNAPDISK_BACKUP_AWS_REGION, or that of their store]
     #[arg(long, requires = "location")]
     region: Option<String>,
     /// The time between the starts of two backups
