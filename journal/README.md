@@ -549,6 +549,7 @@ Each topic lists its basic designs first.
 - [Fault tests that were loosened between `1360de2b` and `a43bc3ed`](restored-fault-tests.md)
 - [Review of the tests that changed with the first fixes of format version 5](review-of-tests-of-format-5.md)
 - [Review of the tests that changed with the fixes of hangs and stalls](review-of-tests-of-hangs.md)
+- [The cluster tests took 12 to 20 minutes to compile](compile-time-of-the-cluster-tests.md)
 
 ## Structure and reviews
 

@@ -6,8 +6,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
+use send_wrapper::SendWrapper;
 use snapdisk_api::{MoveVolumeRequest, RequestId};
 use snapdisk_catalog::{CreationConfig, Creator, find_volume};
 use snapdisk_emulator::{FaultConfig, FaultyStore, MemoryStore};
@@ -229,11 +231,15 @@ impl Node {
     }
 
     /// Runs an administration call in the server's process.
-    pub async fn call<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+    ///
+    /// The simulation has one thread. A `Send` bound on `F` would make the compiler traverse the
+    /// server's futures again for each call site, which takes minutes in total.
+    pub async fn call<T: Send + 'static, F: Future<Output = T> + 'static>(
         &self,
         call: impl FnOnce(Server) -> F,
     ) -> T {
-        self.process.run_task(call(self.server.clone())).await.unwrap()
+        let future = SendWrapper::new(call(self.server.clone()).boxed_local());
+        self.process.run_task(future).await.unwrap()
     }
 
     /// Returns the number of store requests since the process started.

@@ -217,7 +217,7 @@ async fn call_server<T: Send + 'static, F>(
     cluster: &Cluster,
     call: impl FnOnce(Server, RequestId) -> F,
 ) where
-    F: Future<Output = Result<T, snapdisk_api::ApiError>> + Send + 'static,
+    F: Future<Output = Result<T, snapdisk_api::ApiError>> + 'static,
 {
     let request_id = RequestId(cluster.runtime.random_u64());
     cluster.nodes[KILLED_SERVER].call(|server| call(server, request_id)).await.unwrap();
