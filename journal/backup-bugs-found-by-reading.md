@@ -1,6 +1,6 @@
 # Four bugs of backups that were found by reading
 
-**Found by** a model that read the code as an independent tester.
+**Found by** an independent review of the code, by a model.
 
 | Bug | Fix | Test |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Servers could share a cluster with the releases of format versions 1 and 2. A review counted 42 checks for this in 34
+Servers could share a cluster with the releases of format versions 1 and 2. A model's review counted 42 checks for this in 34
 files, each with its own version constant. Upgraded servers also compensated for checks that older ones lacked: they
 moved a volume away from an older owner before a guarded snapshot, waited 2 s before an unforced deletion, recorded
 provisional content tokens, and inverted endpoint digests.

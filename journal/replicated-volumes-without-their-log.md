@@ -30,7 +30,7 @@ A volume on the failed shard itself still waits for the lease. Its upload would 
 - Another server's lookup of the owner, as for an attachment, waited for the lease. It now also accepts a confirmation by the set.
   A first version did so whenever the lease was missing. `volume recover` then refused a volume whose log states were lost, which an existing test showed.
 
-**Results** of the testers' scripts, with real processes, and one run each of a debug build on a busy machine:
+**Results** of the independent tests' scripts, with real processes, and one run each of a debug build on a busy machine:
 
 | Case | Longest stall before | After |
 |---|---|---|

@@ -8,7 +8,7 @@ Of the tests that were added in that range, it read only the later changes of `b
 | `migrations_are_cancelled_and_completed_on_a_server_of_format_4` | After the cancellation it continued on another volume. | **Looser; replaced.** The old test was wrong, since the paused server may grant the request in its socket. But nothing checked the first volume any longer, not even that the dropped write was absent. Now the server is killed with that request, so the source must keep the volume, write, and hand it over. `request_of_a_cancelled_migration_changes_no_data_on_a_server_of_format_4` has the race, and checks the data and both exit codes. |
 | `late_duplicate_of_an_applied_or_a_refused_request_changes_nothing` | The location rejects requests instead of being down. | Yes for a refusal, which an outage no longer is. **It dropped the outage; restored** as `late_duplicate_of_a_request_that_met_an_outage_changes_nothing`. |
 | The fault test's `family.rs`, `load/mod.rs` and `promises.rs` | The phases are an option. | Yes. The earlier runs keep their two phases and their counters; one run and one upgrade are new. |
-| `format/bucket.rs`, `backups/fixture.rs`, `harness.rs`, the agent's and the gateway's helpers, `recipes.rs` | Helpers are extracted or made public. | Yes. No fixture or assertion changed. |
+| `format/bucket.rs`, `backups/fixture.rs`, `harness.rs`, the agent's and the gateway's test functions, `recipes.rs` | Functions are extracted or made public. | Yes. No fixture or assertion changed. |
 | Four expected failures, and seed 595 | Regression tests with the same or more assertions | Stricter |
 | `activation_makes_idle_manifests_unreadable_for_old_servers` | Merged into the test without a delay, for each version and a deleted volume | Stricter |
 | `commits_and_leases_recover_on_shards_that_an_outage_has_saturated` | The median has a limit again. | Stricter |

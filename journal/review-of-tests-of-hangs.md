@@ -11,7 +11,7 @@ and each changed promise of the manual. It ran no test. The restorations of earl
 | `handover_through_an_old_forwarder_succeeds_after_a_refusal` | Became `old_forwarder_does_not_fail_the_handover_after_a_refusal` | Stricter: it requires the exact refusal, and the later handover. |
 | `late_copy_of_a_refused_call_does_not_displace_the_source` | A call without a trigger gets `Unavailable`. | Yes. The source must still keep the volume. |
 | `migrations_are_cancelled_and_completed_on_a_server_of_format_4` | The paused server is killed, and the source continues. A second test has the race. | Stricter |
-| The tests of `WriteOrder`, the sandboxes' and reloads' helpers, `handover-without-write` | New fields and parameters | Yes |
+| The tests of `WriteOrder`, the sandboxes' and reloads' test functions, `handover-without-write` | New fields and parameters | Yes |
 | `models/handover.pml` | One more variant that must fail | Stricter. The default's guard is the same. |
 | The package's tests, the check of the fuzz targets | A shutdown in an outage, a refused removal, `--locked` | Stricter |
 | The store monitor, required counters and mutations | One assertion, one counter and four mutations more | Stricter |
@@ -23,7 +23,7 @@ and each changed promise of the manual. It ran no test. The restorations of earl
 | The log's fixtures, the simulator's settings, two mutations | `secondary_shard` is gone, and was always on. The mutations follow the source. | Yes |
 | `snapshot_of_a_replicated_volume_needs_no_shard_of_its_owners_log` | A regression test with the same limit, a backlog, and a check of the content | Stricter |
 | `models/release-without-lease.pml` | Replicas, a checkpoint, and two more variants that must fail | Stricter |
-| `outage_of_one_shard_stops_no_checkpoint_on_another`, `collection_closes_a_rebuilt_log_without_a_member_entry` | Their bodies are helpers. | Yes |
+| `outage_of_one_shard_stops_no_checkpoint_on_another`, `collection_closes_a_rebuilt_log_without_a_member_entry` | Their bodies are shared functions. | Yes |
 | `first_write_before_disc_does_not_replace_a_later_write_of_the_source` | After a partition, it reads through the source. | Yes. It requires the same data, and one exact holder in each case. |
 | `short_stalls_do_not_hide_the_longer_ones_that_follow` | A new expected failure | **It accepted a regression** of [the new activation](secondary-shard.md). That is now fixed, and the same body is a regression test. The measurement that showed it has not been repeated. |
 | New expected failures and one new `#[ignore]` | Recorded bugs and limits that had no test, and new finds; a run of two hours | Yes. None was a passing test. |

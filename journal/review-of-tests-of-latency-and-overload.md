@@ -5,7 +5,7 @@ A model that wrote none of them read each change to an existing test, fixture, s
 | Test or check | Change | As strict as before? |
 |---|---|---|
 | Nine expected failures: four in `checkpoint_scheduling.rs`, and those of dirty blocks, stalled reads, the activation's wait, the deleted tenant and the content token | `should_panic` removed; same bodies | Yes |
-| `usage_counts_the_reads_...`, `error_names_the_awaited_peers_...`, `first_write_before_disc_...`, `late_copy_of_a_refused_call_...` | Moved, or helpers extracted; same limits; one more variant | Yes |
+| `usage_counts_the_reads_...`, `error_names_the_awaited_peers_...`, `first_write_before_disc_...`, `late_copy_of_a_refused_call_...` | Moved, or functions extracted; same limits; one more variant | Yes |
 | `bulk_write_does_not_congest_a_slow_link` | Limit of 1.25 times the data instead of 2, a minimum utilization, a second rate, and a latency of 50 ms | Stricter |
 | `stalls_of_all_servers_cause_few_set_changes`, `peer_with_a_slow_disk_is_replaced` | 0 replacements instead of 24; a delay of 15 ms instead of 60 | Stricter |
 | `resumed_device_does_not_take_the_volume_from_a_continued_source` | Kills the gateway earlier | Stricter |

@@ -1,6 +1,6 @@
 # Second reading of the fixes after 0.1.0
 
-A reviewer who wrote none of the changes read the diff from 0.1.0. All findings are from reading.
+A model that wrote none of the changes read the diff from 0.1.0. All findings are from reading.
 
 ## Defects between the fixes
 
@@ -25,7 +25,7 @@ A reviewer who wrote none of the changes read the diff from 0.1.0. All findings 
 
 ## Changes from 3a32043 to b3964be
 
-Another reviewer, who wrote none of them, read these.
+Another model, which wrote none of them, read these.
 
 | Change | Verdict |
 |---|---|
@@ -43,7 +43,7 @@ Another reviewer, who wrote none of them, read these.
 
 ## The idle release check, from b3964be to 8fb89bf
 
-A reviewer who did not write it read this change, and ran the check at 0d7c0b9 with its exemption turned into a failure.
+A model that did not write it read this change, and ran the check at 0d7c0b9 with its exemption turned into a failure.
 
 | Change | Verdict |
 |---|---|
@@ -55,7 +55,7 @@ these two no longer reproduce the case.
 
 ## Replication, isolation and gateway resume, from 58e5bf7 to 00fdafd
 
-A reviewer who wrote none of these changes read them, and ran nothing. No timeout or limit of a test, and no existing mutation, changed.
+A model that wrote none of these changes read them, and ran nothing. No timeout or limit of a test, and no existing mutation, changed.
 
 | Change | Verdict |
 |---|---|
@@ -114,5 +114,5 @@ A model that wrote none of them read these. No mutation, Spin model or CI settin
 | `recovery_waits_while_no_member_is_reachable` has both kinds of damage; `rewrite_of_snapshots_reads_large_batches` has no caches | Stricter. |
 | The fault test fails if `gc` reports damage | Stricter. It matches the texts of `ObjectError`, which still agree. |
 | The simulator's races roll back two disks, and seal the owner first | Dropped a case: `declare-lost` of a running owner followed only a failed revocation, not a successful one. Restored: it follows both. |
-| The client's partition round uses shared helpers; the latency check also runs in interleavings | As strict; stricter. |
+| The client's partition round uses shared functions; the latency check also runs in interleavings | As strict; stricter. |
 | A replica test lists the active logs instead of counting them; the pacer's tests pass a factor of 1 | As strict. |

@@ -143,7 +143,7 @@ finished after 25 minutes at low priority on the loaded machine, so I stopped it
 ## Forwarded connections
 
 In the final runs, forwarded 4 KiB reads reached 61 against 130 direct. An earlier version, on other
-machines, had 84 against 115. Alternating on one loaded machine, the code before this round and the
+machines, had 84 against 115. Alternating on one loaded machine, the code before these changes and the
 code with the forwarder's confirmations did not differ: 39, 37, 41 against 37, 42, 53 reads, and 32, 31,
 31 against 27, 29, 42 writes. So the machine is the likely cause.
 
