@@ -91,8 +91,22 @@ It is stopped for half of the time and has 300 ms of jitter, and the p99 from 4 
 | With that baseline | 26, 20, 20, 20, 20, 20 | 86 to 98 |
 | Without it | 20, 20, 20, 25, 20, 20 | 77 to 97 |
 
-Leaving out the count of running acquisitions changed no count. So the baseline only changed which seed has the further moves; probably a fifth server counts as slow, which was not traced. Reverting it would pass the test, but
-bring back a p99 of 423 ms on a slow shard. The test is now an expected failure for exactly 26 moves, and still enforces its other limits. Nobody else has checked that change.
+Leaving out the count of running acquisitions changed no count. So the baseline only changed which seed has the further moves. For one commit, the test was an expected failure for exactly 26 moves; that is reverted.
+
+**Cause.** The log of the rebalancing shows a fifth server with the reason `Slow(Stalls)` in each of the three seeds, out of ten, that had further moves. No shard's jitter was involved. That server had drawn stalls of nearly 28 ms
+about every 230 ms, and measured 9 to 10% of the time, against the lowest limit of 8%. The excess accumulated within 15 to 30 s. The rule ignored the length of the stalls, although an excess of under 40 ms in the commits' waits moves nothing.
+
+| Option | Choice |
+|---|---|
+| A lowest limit of 12% for all stalls | No. One stall of 100 ms in each second triples the p99 of `store` commits, and would move nothing. |
+| Weigh each stall by its length, or subtract an allowance for short ones | No. That also lowers the others' median, so a fleet with short stalls everywhere would get a lower limit. |
+| **A lowest limit of 12% in each second whose longest stall is under 40 ms** | Yes. No request waits long then, so only the lost capacity counts. |
+
+The 12% are a judgement: 16% would, by estimate, take 9 s instead of 4 to find a server that stops for 30 ms of each 100. The first two options were rejected by reasoning, not by measurements.
+
+**Tests.** With the seeds 1 to 12, the fleet test now makes exactly 20 moves, and its p99 is 85 to 98 ms as before. `short_stalls_make_a_server_slow_only_at_a_higher_fraction` tests the rule.
+
+**Cost.** A server that loses 8 to 12% of its time in short stalls keeps its volumes, though it still gets no others. Its `replicated` commits and cached reads can wait for up to 40 ms.
 
 ## Limits
 

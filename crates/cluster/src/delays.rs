@@ -17,6 +17,9 @@ const RECENT_SAMPLE_COUNT: usize = 5;
 const COMMIT_WAIT_FACTOR: f32 = 1.5;
 /// On a fast store, the pacing of entries alone multiplies the waits of a busy server.
 const MIN_COMMIT_EXCESS_SECONDS: f32 = 0.04;
+/// The lowest limit of [`Signal::Stalls`] in a second in which no stall reaches
+/// [`MIN_COMMIT_EXCESS_SECONDS`]. No request waits long then, so only the lost capacity counts.
+const MIN_SHORT_STALL_LIMIT: f32 = 0.12;
 /// Estimates the commit waits of a server that has measured none, from its log writes.
 const COMMIT_WAIT_PER_LOG_WRITE: f32 = 2.0;
 /// With this many servers that have measured a signal, the reference needs no estimates.
@@ -97,11 +100,23 @@ pub(crate) struct DelayReport {
     /// Newest first.
     pub samples: Vec<DelaySample>,
     pub admission: Admission,
+    /// The longest stall of each sample, in seconds. It is not sent, so a server with short stalls
+    /// stops being a target before its volumes leave.
+    #[serde(skip)]
+    pub max_stall_seconds: Vec<f32>,
 }
 
 impl DelayReport {
     pub fn get_value(&self, signal: Signal, age: usize) -> Option<f32> {
         self.samples.get(age)?[signal as usize]
+    }
+
+    /// Returns the value of `signal` at `age` as a multiple of its limit.
+    fn compute_ratio(&self, signal: Signal, age: usize, limit: f32) -> Option<f32> {
+        let has_short_stalls = signal == Signal::Stalls
+            && self.max_stall_seconds.get(age).is_some_and(|&it| it < MIN_COMMIT_EXCESS_SECONDS);
+        let limit = if has_short_stalls { limit.max(MIN_SHORT_STALL_LIMIT) } else { limit };
+        Some(self.get_value(signal, age)? / limit)
     }
 
     /// Returns the higher one of the mean of the last seconds and that of all.
@@ -151,7 +166,7 @@ impl DelayLimits {
     /// Returns the accumulated excess of `report` over the limits. From 1 on, the server is slow.
     pub fn compute_score(&self, report: &DelayReport, signal: Signal) -> f32 {
         let limits = self.0[signal as usize].iter().enumerate().rev();
-        let ratios = limits.filter_map(|(age, limit)| Some(report.get_value(signal, age)? / limit));
+        let ratios = limits.filter_map(|(age, &limit)| report.compute_ratio(signal, age, limit));
         ratios.fold(0.0, |score, ratio| {
             let excess = (ratio - 1.0).clamp(EXCESS_RANGE.0, EXCESS_RANGE.1);
             (score + excess / signal.get_excess_threshold()).clamp(0.0, MAX_SCORE)

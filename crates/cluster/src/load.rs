@@ -64,6 +64,7 @@ struct Sample {
     end: Instant,
     duration: Duration,
     stall_duration: Duration,
+    max_stall_duration: Duration,
     log_write_latency: Duration,
     /// Of the `store` class and the `replicated` one.
     commit_waits: [Option<Duration>; 2],
@@ -113,13 +114,15 @@ impl LoadMeter {
         let (mut time, mut cpu) = (runtime.now(), runtime.get_cpu_usage());
         loop {
             let (start, initial_cpu_time) = (time, cpu.process_time);
-            let mut stall_duration = Duration::ZERO;
+            let (mut stall_duration, mut max_stall_duration) = (Duration::ZERO, Duration::ZERO);
             while time - start < SAMPLE_INTERVAL {
                 runtime.sleep(PROBE_INTERVAL).await;
                 let previous_time = std::mem::replace(&mut time, runtime.now());
                 let previous_cpu = std::mem::replace(&mut cpu, runtime.get_cpu_usage());
                 let running_time = cpu.process_time.saturating_sub(previous_cpu.process_time);
-                stall_duration += compute_stall(time - previous_time, running_time, cpu.cpu_count);
+                let stall = compute_stall(time - previous_time, running_time, cpu.cpu_count);
+                stall_duration += stall;
+                max_stall_duration = max_stall_duration.max(stall);
             }
             let (duration, counts) = (time - start, list_counts());
             let log_write_latency = self.store.get_log_write_latency();
@@ -133,6 +136,7 @@ impl LoadMeter {
                 end: time,
                 duration,
                 stall_duration,
+                max_stall_duration,
                 log_write_latency,
                 commit_waits,
             });
@@ -171,7 +175,8 @@ impl LoadMeter {
 
     pub(crate) fn get_delay_report(&self) -> DelayReport {
         let (now, state) = (self.runtime.now(), self.state.lock());
-        let samples = state.samples.iter().rev().take(REPORTED_SAMPLE_COUNT).map(|sample| {
+        let reported = state.samples.iter().rev().take(REPORTED_SAMPLE_COUNT);
+        let samples = reported.clone().map(|sample| {
             let is_current = sample.end >= state.load_changed_at + sample.duration;
             let convert =
                 |value: Option<Duration>| Some(value.filter(|_| is_current)?.as_secs_f32());
@@ -184,7 +189,11 @@ impl LoadMeter {
                 convert(Some(sample.log_write_latency)),
             ]
         });
-        DelayReport { samples: samples.collect(), admission: state.quarantine.get_admission(now) }
+        DelayReport {
+            samples: samples.collect(),
+            admission: state.quarantine.get_admission(now),
+            max_stall_seconds: reported.map(|it| it.max_stall_duration.as_secs_f32()).collect(),
+        }
     }
 
     /// Discards the measured waits, since moves have just removed the load that may have caused them.
@@ -348,6 +357,7 @@ mod tests {
                     end: runtime.now(),
                     duration: second,
                     stall_duration: second,
+                    max_stall_duration: second,
                     log_write_latency: second * 10,
                     commit_waits: [Some(second), None],
                 });

@@ -6,7 +6,7 @@ fn create_report(get_wait_ms: impl Fn(usize) -> u16) -> DelayReport {
     let create_sample =
         |age| [Some(0.0), Some(f32::from(get_wait_ms(age)) / 1e3), None, Some(0.05)];
     let samples = (0..REPORTED_SAMPLE_COUNT).map(create_sample).collect();
-    DelayReport { samples, admission: Admission::Unlimited }
+    DelayReport { samples, ..DelayReport::default() }
 }
 
 fn is_slow(report: &DelayReport, others: &[Option<DelayReport>]) -> bool {
@@ -83,6 +83,23 @@ fn stalls_of_most_servers_make_none_slow() {
         others[..stalling_count].fill((&load, Some(&stalling)));
         let limits = DelayLimits::compute(&others).unwrap();
         assert_eq!(limits.list_slow_signals(&stalling), expected, "{stalling_count} servers");
+    }
+}
+
+#[test]
+fn short_stalls_make_a_server_slow_only_at_a_higher_fraction() {
+    let limits = DelayLimits::create_lowest();
+    let cases = [(0.11, 0.025, false), (0.11, 0.1, true), (0.15, 0.025, true)];
+    for (stall_fraction, max_stall_seconds, is_slow_expected) in cases {
+        let report = DelayReport {
+            max_stall_seconds: vec![max_stall_seconds; REPORTED_SAMPLE_COUNT],
+            ..create_stalling_report(stall_fraction)
+        };
+        let is_slow = limits.list_slow_signals(&report).contains(&Signal::Stalls);
+        assert_eq!(
+            is_slow, is_slow_expected,
+            "{stall_fraction} in stalls of {max_stall_seconds} s"
+        );
     }
 }
 

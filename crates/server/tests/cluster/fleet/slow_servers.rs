@@ -170,9 +170,8 @@ fn noise_of_the_whole_store_causes_no_moves_and_no_relocations() {
 }
 
 /// Every 20 s, another third of the servers has short stalls and another third of the shards has jitter.
-/// One shard and one server are much slower throughout. The move count is a known issue.
+/// One shard and one server are much slower throughout.
 #[test]
-#[should_panic(expected = "more volumes have moved than the slow servers had")]
 fn only_the_slow_servers_of_a_fleet_with_shifting_noise_lose_their_volumes() {
     const PHASE_SECONDS: u64 = 20;
     run_seed(1, 36, 12, configure_large_fleet, async |cluster| {
@@ -209,8 +208,7 @@ fn only_the_slow_servers_of_a_fleet_with_shifting_noise_lose_their_volumes() {
         let p99_ms = compute_p99_ms(&timeline, start + PHASE_SECONDS..start + 3 * PHASE_SECONDS);
         let move_count = cluster.get_event_count("volume_moved");
         println!("p99 {p99_ms} ms after {move_count} moves");
-        assert!(p99_ms <= 160.0 && move_count <= 26, "p99 {p99_ms} ms after {move_count} moves");
-        assert!(move_count <= 25, "more volumes have moved than the slow servers had");
+        assert!(p99_ms <= 160.0 && move_count <= 25, "p99 {p99_ms} ms after {move_count} moves");
     });
 }
 
