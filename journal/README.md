@@ -90,6 +90,7 @@ Each topic lists its basic designs first.
 - [The forced deletion of a damaged manifest fences its owner](unknown-owner-fence.md)
 - [The takeover of a long log exceeded the memory limit](takeover-of-a-long-log.md)
 - [A replaced server could acknowledge an entry at the end of its closed log](restored-entry-at-the-seal.md)
+- [A moved volume without a client waits for its silent peer set](mark-of-a-volume-without-a-client.md)
 
 ## Replication
 
@@ -559,3 +560,4 @@ Each topic lists its basic designs first.
 - [Findings of the correctness review](review-findings.md)
 - [Fixes that were withdrawn after failing tests](withdrawn-fixes.md)
 - [Work that failed CI, and what was kept of it](work-that-failed-ci.md)
+- [The manual, checked against the code of format version 5](check-of-the-manual.md)

@@ -15,6 +15,7 @@ mod handover;
 mod host;
 mod io_scheduler;
 mod late_reconnection;
+mod migration_issues;
 mod multiprocessor;
 mod namespaces;
 mod proxy;

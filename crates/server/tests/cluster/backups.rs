@@ -279,6 +279,23 @@ fn damaged_pack_fails_the_verification_and_the_restore_of_each_volume_that_needs
     });
 }
 
+/// An open bug: a backup checks only the existence and the size of the packs that it shares.
+#[test]
+#[should_panic(expected = "the later backup has inherited the damage")]
+fn backup_after_the_corruption_of_a_shared_pack_is_intact() {
+    run_cluster(1, async |cluster| {
+        let mut content = Content::new();
+        cluster.create_volume("a").await;
+        cluster.write_generation("a", &mut content, 0..1, 1).await;
+        let first = cluster.back_up_all().await;
+        assert_eq!(cluster.verify_backup(first.id).await.problems, []);
+        cluster.backup_bucket.corrupt_object("packs", first.id).await;
+        cluster.write_generation("a", &mut content, 1..2, 1).await;
+        let problems = cluster.verify_backup(cluster.back_up_all().await.id).await.problems;
+        assert!(problems.is_empty(), "the later backup has inherited the damage: {problems:?}");
+    });
+}
+
 #[test]
 fn damaged_volume_keeps_a_backup_incomplete_unless_it_is_omitted() {
     run_seed(0, 1, 0, shrink_sizes, async |cluster| {

@@ -1,6 +1,7 @@
 //! Open bugs. Each test is named for the correct behaviour, and expects the symptom of its bug.
 
 pub(crate) mod shared_stalls;
+mod takeovers;
 
 use snapdisk_api::{CreateSnapshotRequest, ErrorCode, RequestId};
 use snapdisk_server::Server;

@@ -6,7 +6,7 @@ use snapdisk_api::{
     RestoreVolumeRequest, SnapshotInfo,
 };
 use snapdisk_attach::{GatewayConfig, NbdGateway};
-use snapdisk_format::export::get_export_record_key;
+use snapdisk_format::export::{get_export_marker_key, get_export_record_key};
 use snapdisk_nbd::{Client, HandshakeError, NbdUri};
 use snapdisk_runtime::Task;
 use snapdisk_server::Server;
@@ -243,6 +243,22 @@ fn bare_name_with_a_lost_record_is_refused_until_a_reset() {
             expect_value(cluster, export_name, 0).await;
         });
     }
+}
+
+/// An open bug: without both objects, the name looks like one that has never had a client.
+#[test]
+#[should_panic(expected = "the name of the earlier volume was accepted")]
+fn bare_name_is_refused_after_the_loss_of_its_record_and_its_marker() {
+    run_cluster(1, async |cluster| {
+        cluster.create_volume(VOLUME).await;
+        drop(cluster.connect(0, VOLUME).await);
+        cluster.sleep(1.0).await;
+        let keys = [get_export_record_key(VOLUME, None), get_export_marker_key(VOLUME, None)];
+        cluster.store.delete(&keys).await.unwrap();
+        replace_volume(cluster).await;
+        let is_accepted = cluster.open_export(0, VOLUME).await.is_ok();
+        assert!(!is_accepted, "the name of the earlier volume was accepted");
+    });
 }
 
 #[test]

@@ -50,6 +50,19 @@ fn read_of_a_permanently_refused_object_fails() {
     });
 }
 
+/// An open bug: only a client's read has a timeout for a refused object.
+#[test]
+#[should_panic(expected = "the partial write has no reply")]
+fn partial_write_to_a_block_of_a_permanently_refused_object_fails() {
+    run_cluster(2, async |cluster| {
+        let [client, _] = connect_cold_clients(cluster).await;
+        reject_reads(cluster, "/segments/");
+        let write = cluster.runtime.timeout(READ_TIMEOUT, client.write(0, vec![2; 512].into()));
+        let result = write.await.expect("the partial write has no reply");
+        assert!(matches!(result, Err(ClientError::Server(ErrorCode::Io))), "{result:?}");
+    });
+}
+
 #[test]
 fn read_outlasts_the_rejection_of_all_objects_of_its_volume() {
     run_cluster(2, async |cluster| {

@@ -396,6 +396,22 @@ fn retried_run_of_the_schedules_reports_a_snapshot_without_a_loss_identifier() {
     });
 }
 
+/// A limit: the write-back connection is open, so the killed owner may have acknowledged a later write.
+#[test]
+#[should_panic(expected = "the run reported a loss although no write was lost")]
+fn run_of_the_schedules_reports_no_failover_with_a_flushed_write_back_connection() {
+    run_configured_cluster(2, disable_background_schedules, async |cluster| {
+        let client = cluster.connect(0, &write_without_flush(cluster).await).await;
+        set_snapshot_interval(cluster, 1).await;
+        client.flush().await.unwrap();
+        cluster.sleep(2.0).await;
+        cluster.kill_node(0);
+        let (created_count, problem_count) = run_schedules_with_age(cluster, 0).await;
+        assert_eq!(created_count, 1);
+        assert!(problem_count == 0, "the run reported a loss although no write was lost");
+    });
+}
+
 #[test]
 fn long_run_of_the_schedules_ignores_a_failover_before_an_earlier_snapshot() {
     run_configured_cluster(2, disable_background_schedules, async |cluster| {

@@ -664,6 +664,64 @@ fn lost_record_and_discarded_volume_are_repaired_by_a_count() {
     });
 }
 
+/// An open bug: only the manifest names the volume's tenant and size.
+#[test]
+#[should_panic(expected = "the deleted volume still counts")]
+fn deletion_of_a_volume_with_a_lost_manifest_frees_its_quota() {
+    run_cluster(1, async |cluster| {
+        cluster.create_tenant(2, 0).await;
+        // The second creation settles the reservation of the first.
+        for name in ["a", "b"] {
+            cluster.expect_change(name, Change::Create(MIB)).await;
+            cluster.sleep(10.0).await;
+        }
+        let key = snapdisk_format::keys::get_manifest_key(cluster.read_manifest("a").await.id);
+        cluster.damage_object(key, Damage::Missing).await;
+        cluster.expect_change("a", Change::Delete).await;
+        cluster.sleep(60.0).await;
+        cluster.collect_all_garbage().await;
+        assert!(cluster.show_tenant().await.volume_count == 1, "the deleted volume still counts");
+    });
+}
+
+/// An open bug: no quota covers stored bytes.
+#[test]
+#[should_panic(expected = "the snapshots exceed twice the quota")]
+fn snapshots_of_a_tenant_stay_within_its_quota() {
+    let configure = crate::known_issues::shared_stalls::disable_compression;
+    run_configured_cluster(1, configure, async |cluster| {
+        cluster.create_tenant(1, MIB).await;
+        cluster.expect_change("a", Change::Create(MIB)).await;
+        let client = cluster.connect(0, "a").await;
+        for snapshot in ["s1", "s2", "s3", "s4"] {
+            client.write(0, Bytes::from(vec![1; MIB as usize])).await.unwrap();
+            if let Err(error) = cluster.send_change(0, "a", Change::Snapshot(snapshot)).await {
+                assert_eq!(error.code, ErrorCode::LimitExceeded, "{error}");
+            }
+        }
+        let stored_bytes = cluster.show_tenant().await.stored_bytes.unwrap();
+        assert!(stored_bytes <= 2 * MIB, "the snapshots exceed twice the quota: {stored_bytes}");
+    });
+}
+
+/// An open bug: a tenant that has never existed has no record in which to store the refusal.
+#[test]
+#[should_panic(expected = "the refused request has taken effect")]
+fn duplicate_of_a_request_that_was_refused_for_an_unknown_tenant_has_no_effect() {
+    run_cluster(1, async |cluster| {
+        let update = async |server: Server| {
+            let request = UpdateTenantRequest { max_volumes: Some(7), ..Default::default() };
+            server.tenants.update_tenant(RequestId(1), "acme", request).await
+        };
+        assert_eq!(cluster.nodes[0].call(update).await.unwrap_err().code, ErrorCode::NotFound);
+        cluster.create_tenant(2, 0).await;
+        cluster.nodes[0].call(update).await.ok();
+        let quota = cluster.show_tenant().await.max_volumes;
+        assert!(quota != Some(7), "the refused request has taken effect");
+        assert_eq!(quota, Some(2));
+    });
+}
+
 #[test]
 fn io_counts_survive_moves_crashes_and_deletion() {
     run_cluster(3, async |cluster| {
@@ -702,6 +760,27 @@ fn io_counts_survive_moves_crashes_and_deletion() {
             cluster.collect_all_garbage().await;
             cluster.sleep(5.0).await;
         }
+    });
+}
+
+/// An open bug: only a manifest commit stores the counts.
+#[test]
+#[should_panic(expected = "the count of writes fell from 10 to 0")]
+fn io_counts_do_not_fall_at_a_crash() {
+    run_cluster(3, async |cluster| {
+        cluster.create_tenant(0, 0).await;
+        cluster.expect_change("a", Change::Create(MIB)).await;
+        cluster.move_volume("a", 0, 1).await;
+        let client = cluster.connect(1, "a").await;
+        for index in 0..10 {
+            client.write(index * 4096, create_block(1)).await.unwrap();
+        }
+        let count_writes = async || cluster.show_tenant().await.io.unwrap().write_count;
+        let before = count_writes().await;
+        cluster.kill_node(1);
+        cluster.sleep(10.0).await;
+        let after = count_writes().await;
+        assert!(after >= before, "the count of writes fell from {before} to {after}");
     });
 }
 

@@ -28,6 +28,24 @@ async fn socket_of_a_deleted_snapshot_is_not_resumed() {
     assert_ne!(second.uri.export_name, first.uri.export_name);
 }
 
+/// An open bug: the command cannot tell whether a client waits to reconnect.
+#[tokio::test]
+#[should_panic(expected = "the resume was refused")]
+async fn socket_of_a_deleted_snapshot_is_resumed_while_its_name_is_free() {
+    let cluster = start_cluster(1, "").await;
+    create_snapshot(&cluster, 1).await;
+    let mut gateway = attach_volume(&cluster, "work@latest --socket s").await;
+    gateway.process.kill();
+    cluster.run_cli("snapshot delete work@latest").await.expect_success();
+    gateway.process.respawn();
+    crate::harness::wait_until("the gateway exits or is ready", async || {
+        !gateway.process.is_running() || gateway.process.read_stdout().lines().count() > 1
+    })
+    .await;
+    assert!(!gateway.process.read_stderr().contains("cannot resume"), "the resume was refused");
+    expect_chunk(&gateway.connect_client().await, 0, 1).await;
+}
+
 #[tokio::test]
 async fn device_of_a_deleted_snapshot_is_not_resumed() {
     let guest = Guest::boot().await;

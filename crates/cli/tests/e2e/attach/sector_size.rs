@@ -145,6 +145,27 @@ async fn container_for_small_sectors_is_refused_on_a_default_volume() {
     expect_sector_size(&guest, &cluster, "work", 512).await;
 }
 
+/// A limit: ciphertext without a header, as of plain dm-crypt, shows no sector size.
+#[tokio::test]
+#[should_panic(expected = "the device has 4096-byte sectors")]
+async fn copied_content_without_a_signature_keeps_its_small_sectors() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    cluster.run_cli("volume create small --size 1MiB --sector-size 512").await.expect_success();
+    let source = GuestGateway::attach_to_cluster(&guest, &cluster, "small").await;
+    let script =
+        format!("dd if=<(seq 200000) of={} bs=64K count=16 iflag=fullblock", source.device);
+    guest.run_script(&script).await;
+    source.terminate().await;
+    let [source, target] = ["small", "work"].map(|name| connect_nbd(&cluster.servers[0], name));
+    let (source, target) = (source.await.unwrap(), target.await.unwrap());
+    target.write(0, source.read(0, 1 << 20).await.unwrap()).await.unwrap();
+    target.disconnect().await;
+    let copy = GuestGateway::attach_to_cluster(&guest, &cluster, "work --force").await;
+    let size = guest.run_script(&format!("blockdev --getss {}", copy.device)).await;
+    assert!(size == "512\n", "the device has {}-byte sectors", size.trim());
+}
+
 #[tokio::test]
 async fn import_selects_the_sector_size_that_the_image_proves() {
     let cluster = Cluster::start(1).await;

@@ -305,6 +305,24 @@ async fn lost_manifests_neither_hide_a_tenants_snapshots_nor_reveal_another_tena
     assert!(!text.contains("has no access"), "{text}");
 }
 
+/// An open bug: without both objects, the name looks like one that has never had a tenant.
+#[tokio::test]
+#[should_panic(expected = "the credential of a deleted tenant covers its successor")]
+async fn deleted_tenant_stays_revoked_after_the_loss_of_its_record_and_its_marker() {
+    let cluster = start_tenant_cluster().await;
+    let options: String = (0..1000).map(|index| format!(" --revoke host-{index}")).collect();
+    cluster.run_cli(&format!("settings set{options}")).await.expect_success();
+    cluster.run_cli("volume delete own --with-snapshots").await.expect_success();
+    cluster.run_cli("tenant delete acme").await.expect_success();
+    let store = connect_to_store(&cluster);
+    let markers = store.list_all("tenant-deletions/acme/", None).await.unwrap();
+    store.delete(&["tenants/acme".to_owned(), markers[0].key.clone()]).await.unwrap();
+    cluster.run_cli("tenant create acme").await.expect_success();
+    cluster.run_cli("volume create new --size 1M --tenant acme").await.expect_success();
+    let output = run_as_tenant(&cluster, "volume show new").await;
+    assert!(!output.status.success(), "the credential of a deleted tenant covers its successor");
+}
+
 #[tokio::test]
 async fn deleted_tenant_stays_revoked_among_1000_revoked_names_after_the_loss_of_its_record() {
     let cluster = start_tenant_cluster().await;

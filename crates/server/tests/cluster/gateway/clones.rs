@@ -142,6 +142,22 @@ fn original_fails_once_a_lagging_clone_has_written_or_detached() {
     }
 }
 
+/// A limit: until one of them writes, both copies send the same messages.
+#[test]
+#[should_panic(expected = "the detach of the clone has failed the original")]
+fn original_outlasts_the_detach_of_an_identical_clone() {
+    run_configured_cluster(2, disable_write_back, async |cluster| {
+        let original = Host::attach_volume(cluster, TestMemory::default()).await;
+        original.client.write(0, create_block(1)).await.unwrap();
+        original.client.flush().await.unwrap();
+        original.process.pause();
+        original.resume_copy(cluster, "clone").await.unwrap().gateway.detach().await.unwrap();
+        let read = original.client.read(0, BLOCK_BYTES);
+        original.process.resume();
+        assert!(read.await.is_ok(), "the detach of the clone has failed the original");
+    });
+}
+
 #[test]
 fn snapshot_in_a_failover_has_the_write_of_an_original_that_reconnects_before_its_clone() {
     run_configured_cluster(2, disable_write_back, async |cluster| {

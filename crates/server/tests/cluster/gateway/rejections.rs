@@ -35,6 +35,21 @@ fn requests_fail_after_five_minutes_of_rejections() {
     );
 }
 
+/// A limit: the gateway sees the same in a partition from its own servers, beside those of a clone.
+#[test]
+#[should_panic(expected = "the write still waits")]
+fn requests_fail_although_no_server_has_the_address_of_the_last_owner() {
+    crate::harness::run_cluster(2, async |cluster| {
+        let host = Host::attach_source(cluster).await;
+        (0..2).for_each(|index| cluster.kill_node(index));
+        cluster.objects = Arc::new(MemoryStore::new());
+        cluster.nodes[1] = cluster.start_node(1).await;
+        let write = host.client.write(0, create_block(2));
+        cluster.sleep(600.0).await;
+        write.now_or_never().expect("the write still waits").unwrap_err();
+    });
+}
+
 #[test]
 fn gateway_outlasts_rejections_while_it_is_idle_and_an_outage_that_follows_them() {
     for (rejection_seconds, is_idle) in [(240.0, false), (900.0, true)] {

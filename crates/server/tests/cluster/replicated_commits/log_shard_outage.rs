@@ -209,6 +209,18 @@ fn drain_pauses_no_replicated_volume_on_the_failed_shard() {
     });
 }
 
+/// An open bug: the log state that names the server's own replica cannot change during the outage.
+#[test]
+#[should_panic(expected = "the drained server still has replicas")]
+fn drain_succeeds_while_the_shard_of_the_servers_log_is_down() {
+    run_outage(use_uncompressed_replicas, false, async |cluster, fixture| {
+        let drain = cluster.nodes[0].call(async |server| server.drain_server("server-0").await);
+        let count = drain.await.unwrap().remaining_replica_count;
+        fixture.expect_other_owner(cluster).await;
+        assert!(count == 0, "the drained server still has replicas: {count}");
+    });
+}
+
 #[test]
 fn attachment_of_a_replicated_volume_needs_no_shard_of_its_owners_log() {
     run_outage(use_uncompressed_replicas, false, async |cluster, Fixture { name, client }| {

@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use snapdisk_nbd::Client;
 
-use super::reload::start_previous_release;
+use super::reload::{attach_with_previous_release, start_previous_release};
 use super::{Attachment, CHUNK_BYTES, attach_volume, create_chunk, expect_chunk, write_chunk};
 use crate::attach::start_cluster;
 use crate::harness::{Cluster, run_command, wait_until};
@@ -61,6 +61,32 @@ async fn only_the_copy_whose_write_is_stored_completes_a_flush() {
     expect_chunk(&client, saved_index, 2).await;
     expect_chunk(&client, failed_index, 0).await;
     assert!(survivor.process.terminate().await.success());
+}
+
+/// An open bug of that release: its gateways send no hash of their writes.
+#[tokio::test]
+#[should_panic(expected = "both copies completed a flush")]
+async fn only_one_copy_of_a_gateway_of_format_3_completes_a_flush() {
+    let mut cluster = start_cluster(1, "").await;
+    let start_gateway = async |cluster: &Cluster, arguments: &str| {
+        let mut process = attach_with_previous_release(cluster, arguments);
+        let uri = process.wait_for_line("nbd+unix").await.parse().unwrap();
+        let gateway = Attachment { process, uri };
+        (gateway.connect_client().await, gateway)
+    };
+    let (client, _original) = start_gateway(&cluster, "work --socket s").await;
+    assert!(try_save_chunk(&client, 0, 1).await);
+    copy_state(&cluster).await;
+    let (clone_client, _clone) = start_gateway(&cluster, CLONE_ARGUMENTS).await;
+
+    // Without a server, both copies give the same number to their writes.
+    cluster.servers[0].process.kill();
+    let (is_saved, is_clone_saved, ()) = tokio::join!(
+        try_save_chunk(&client, 1, 2),
+        try_save_chunk(&clone_client, 2, 2),
+        cluster.servers[0].restart()
+    );
+    assert!(!(is_saved && is_clone_saved), "both copies completed a flush");
 }
 
 #[tokio::test]

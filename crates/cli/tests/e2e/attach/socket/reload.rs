@@ -166,7 +166,12 @@ async fn overlapping_writes_that_arrive_during_a_reload_keep_their_order() {
 
 /// A reload makes it execute the current program.
 pub(super) fn start_previous_release(cluster: &Cluster) -> Process {
-    let current = cluster.create_command(&["attach", "work", "--socket", "s"]);
+    attach_with_previous_release(cluster, "work --socket s")
+}
+
+pub(super) fn attach_with_previous_release(cluster: &Cluster, arguments: &str) -> Process {
+    let arguments: Vec<_> = ["attach"].into_iter().chain(arguments.split(' ')).collect();
+    let current = cluster.create_command(&arguments);
     let previous = get_repository().join("target/test-tools/bin/snapdisk-format-3");
     let mut command = std::process::Command::new(previous);
     command.arg0(current.get_program()).args(current.get_args()).env_clear();
