@@ -3,12 +3,14 @@
 //! The driver does not say when it queued a request, and holds it for any time while the gateway is
 //! paused or dead. So the gateway records the last time at which the device had no write.
 
+use std::fs;
 use std::time::Duration;
 
 use snapdisk_runtime::Task;
 
 use super::device_path::DevicePath;
-use super::request_load::may_have_pending_write;
+use super::request_load::read_counters;
+use super::scheduler::is_scheduler_disabled;
 use crate::nbd_gateway::NbdGateway;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
@@ -30,14 +32,44 @@ impl<F: Fn() -> bool> IdleMonitor<F> {
             return false;
         }
         runtime.sleep(SAMPLE_INTERVAL).await;
-        let now = runtime.now();
-        let is_idle = (self.is_socket_open)() && !may_have_pending_write(self.path);
+        let (now, path) = (runtime.now(), self.path);
+        let is_idle = (self.is_socket_open)()
+            && !tokio::task::spawn_blocking(move || may_have_pending_write(path))
+                .await
+                .unwrap_or(true);
         self.idle_sample_count = if is_idle { self.idle_sample_count + 1 } else { 0 };
         if self.idle_sample_count >= MIN_IDLE_SAMPLE_COUNT {
             device.record_idle_kernel_device(now);
         }
         true
     }
+}
+
+/// Reports whether the driver has sent a write or a discard that is unanswered, or may hold one that
+/// waits for a tag. An unreadable `inflight` counts as zero.
+///
+/// It must not run on the thread that serves the device: a change of a queue attribute holds the lock
+/// of all attributes while it waits for the device's requests.
+fn may_have_pending_write(path: DevicePath) -> bool {
+    let [read_count, write_count] = read_counters(path, "inflight")[..] else { return false };
+    // The kernel wakes the waiters in batches, so one free tag proves nothing.
+    let are_tags_used =
+        || read_counters(path, "queue/nr_requests").first() <= Some(&(2 * read_count));
+    // A waiter can get its tag between the first sample of `inflight` and that of the waiters.
+    let has_no_write = || read_counters(path, "inflight").get(1) == Some(&0);
+    write_count > 0
+        || read_count > 0 && are_tags_used() && !(has_no_tag_waiter(path) && has_no_write())
+}
+
+/// Returns false without debugfs. The kernel counts a waiter until it runs again, and does not serve
+/// waiters in order. See `journal/waiters-for-a-devices-tags.md`.
+fn has_no_tag_waiter(path: DevicePath) -> bool {
+    let name = path.get_name();
+    let tags = fs::read_to_string(format!("/sys/kernel/debug/block/{name}/hctx0/tags"));
+    let tags = tags.unwrap_or_default();
+    // A scheduler queues requests elsewhere.
+    tags.lines().find_map(|line| line.strip_prefix("ws_active=")) == Some("0")
+        && is_scheduler_disabled(&name)
 }
 
 /// Returns once the first time is recorded, unless a write waits. The task ends at the handover.

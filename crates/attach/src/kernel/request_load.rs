@@ -63,17 +63,7 @@ impl RequestLoad {
     }
 }
 
-/// Reports whether the driver has sent a write or a discard that is unanswered, or may hold one that
-/// waits for a tag. An unreadable counter counts as zero.
-pub(super) fn may_have_pending_write(path: DevicePath) -> bool {
-    let [read_count, write_count] = read_counters(path, "inflight")[..] else { return false };
-    // The kernel wakes the waiters in batches, so one free tag proves nothing.
-    let are_tags_used =
-        || read_counters(path, "queue/nr_requests").first() <= Some(&(2 * read_count));
-    write_count > 0 || (read_count > 0 && are_tags_used())
-}
-
-fn read_counters(path: DevicePath, attribute: &str) -> Vec<u64> {
+pub(super) fn read_counters(path: DevicePath, attribute: &str) -> Vec<u64> {
     let text = fs::read_to_string(format!("/sys/block/{}/{attribute}", path.get_name()));
     text.unwrap_or_default().split_whitespace().map_while(|field| field.parse().ok()).collect()
 }

@@ -1,5 +1,7 @@
 //! `attach --incoming`, with clients of a socket, a kernel device and the live migration of a QEMU guest.
 
+mod tag_waiters;
+
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -611,31 +613,4 @@ async fn handover_from_a_source_of_format_4_survives_a_restart_of_all_servers() 
         assert!(!log.contains("source has continued"), "the handover was refused");
         panic!("{log}");
     }
-}
-
-/// A known issue: the driver does not show whether a write waits for a tag.
-#[tokio::test]
-#[should_panic(expected = "error writing '/dev/nbd0': Input/output error")]
-async fn reads_that_use_all_tags_and_complete_do_not_prevent_the_handover() {
-    let guest = Guest::boot().await;
-    let cluster = start_cluster(1, "").await;
-    let mut source = attach_volume(&cluster, "work --socket source").await;
-    GuestGateway::attach_to_cluster(&guest, &cluster, "work --incoming").await;
-    cluster.set_store_faults(json!({ "latency": "50ms" })).await;
-    guest
-        .run_script(
-            "echo 4 >/sys/block/nbd0/queue/nr_requests
-            for _ in {1..4}; do dd if=/dev/nbd0 of=/dev/null bs=4K iflag=direct &>/dev/null & done
-            sleep 2",
-        )
-        .await;
-    write_chunk(&source.connect_client().await, 0, 1).await;
-    guest
-        .run_script(
-            "get_count() { awk '{ print $1 }' /sys/block/nbd0/stat; }
-            end=$(($(get_count) + 100)); until (($(get_count) > end)); do sleep 0.1; done
-            dd if=/dev/zero of=/dev/nbd0 bs=4K count=1 oflag=direct",
-        )
-        .await;
-    assert!(source.process.wait_for_exit().await.success());
 }
