@@ -19,8 +19,9 @@ for 5 minutes, while no server has accepted it. It keeps its retained writes, as
 **Cost.** A credential that is reinstated or renewed after more than 5 minutes no longer saves a busy mount.
 
 **Limits.** The wait stays if the restored cluster has no server at the last owner's address, since that looks like a partition beside a clone. It also stays for a revocation on servers of format version 4, and for a resume.
-An independent test, by a model, found that it stays for an incoming gateway's first write too, since the handover's call records no rejection.
-`first_write_of_a_rejected_incoming_gateway_fails` is expected to fail.
+
+**An incoming gateway's first write** kept that wait, as an independent test, by a model, found. Only the search for an owner recorded rejections, and the handover's call replaces it, as does a request for a move.
+Now each call to the last owner's address records them. `first_write_of_a_rejected_incoming_gateway_fails` fails without that.
 
 **A killed gateway** is a limit: nothing shows whether a resume will follow. The driver fails new requests at the stall timeout, but never those that were in flight, since a device has no request timeout.
 The manual had promised both. `request_of_a_killed_gateway_fails_without_an_operator` shows it, and that `host free --force` ends the wait.

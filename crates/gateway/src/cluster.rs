@@ -145,6 +145,11 @@ impl Cluster {
         self.last_error.lock().clone()
     }
 
+    /// Only that server's rejections count for [`Self::is_permanently_rejected`].
+    pub fn set_last_owner(&self, owner: &Incarnation) {
+        self.rejections.set_owner_address(&owner.address);
+    }
+
     pub fn is_permanently_rejected(&self) -> bool {
         self.rejections.is_permanent(self.runtime.now())
     }
@@ -235,9 +240,11 @@ impl Cluster {
             _ => 1,
         };
         let result = self.runtime.timeout(self.call_timeout * factor, exchange).await;
-        // In a store outage, a server that would accept the gateway does not answer.
-        if is_greeted && !matches!(result, Ok(Err(_))) {
-            self.rejections.record_acceptance();
+        match &result {
+            Ok(Err(error)) => self.rejections.record_error(address, error, self.runtime.now()),
+            // In a store outage, a server that would accept the gateway does not answer.
+            _ if is_greeted => self.rejections.record_acceptance(),
+            _ => {}
         }
         result?
     }
@@ -277,10 +284,8 @@ impl Cluster {
             let mut backoff = Backoff::new(self.hedge_delay, self.hedge_delay * 2);
             loop {
                 self.runtime.sleep(take_retry_delay(&mut backoff, &self.runtime)).await;
-                match self.exchange_call(address, None, call, || {}).await {
-                    Ok(Ok((owner, _))) => return owner,
-                    Ok(Err(_)) => {}
-                    Err(error) => self.rejections.record_owner_error(&error, self.runtime.now()),
+                if let Ok(Ok((owner, _))) = self.exchange_call(address, None, call, || {}).await {
+                    return owner;
                 }
             }
         };

@@ -20,26 +20,36 @@ pub(crate) const MISSING_LOG_TEXT: &str = "its bucket has no log";
 /// The name of the TLS alert.
 const REVOCATION_TEXT: &str = "CertificateRevoked";
 
-/// The period in which the last owner has rejected the gateway, and no server has accepted it.
 #[derive(Default)]
-pub(crate) struct RejectionTracker(Mutex<Option<Range<Instant>>>);
+pub(crate) struct RejectionTracker {
+    owner_address: Mutex<String>,
+    /// The period in which the last owner has rejected the gateway, and no server has accepted it.
+    period: Mutex<Option<Range<Instant>>>,
+}
 
 impl RejectionTracker {
-    pub fn record_owner_error(&self, error: &CallError, now: Instant) {
+    pub fn set_owner_address(&self, address: &str) {
+        address.clone_into(&mut self.owner_address.lock());
+    }
+
+    pub fn record_error(&self, address: &str, error: &CallError, now: Instant) {
+        if *self.owner_address.lock() != address {
+            return;
+        }
         let message = error.to_string();
         if [MISSING_LOG_TEXT, REVOCATION_TEXT].iter().any(|text| message.contains(text)) {
-            let mut period = self.0.lock();
+            let mut period = self.period.lock();
             let current = period.take().filter(|it| now - it.end <= MAX_REJECTION_INTERVAL);
             *period = Some(current.map_or(now, |it| it.start)..now);
         }
     }
 
     pub fn record_acceptance(&self) {
-        *self.0.lock() = None;
+        *self.period.lock() = None;
     }
 
     pub fn is_permanent(&self, now: Instant) -> bool {
-        self.0.lock().as_ref().is_some_and(|period| {
+        self.period.lock().as_ref().is_some_and(|period| {
             period.end - period.start >= REJECTION_TIMEOUT
                 && now - period.end <= MAX_REJECTION_INTERVAL
         })

@@ -60,6 +60,7 @@ async fn serve_attachment(
     context: &Context<impl Completion + Send + 'static>,
     mut owner: Incarnation,
 ) -> Result<(), GatewayError> {
+    context.cluster.set_last_owner(&owner);
     if context.get_handover_source().is_some() {
         match wait_for_handover(context, &mut owner, |context, owner| {
             Box::pin(follow_owner(context, owner))
@@ -102,6 +103,7 @@ async fn follow_owner(
     // Since when the cluster has confirmed an owner that this gateway cannot open a link to.
     let mut unreachable_since = None;
     loop {
+        cluster.set_last_owner(owner);
         let liveness = Liveness::new(runtime.clone());
         let unapplied_number = context.device.get_first_unapplied_number();
         let query_id = context.device.get_first_query_id();

@@ -73,9 +73,8 @@ fn gateway_outlasts_rejections_while_it_is_idle_and_an_outage_that_follows_them(
     }
 }
 
-/// An open bug: only the search for an owner records rejections, and a handover's call replaces that.
+/// The handover's call replaces the search for an owner.
 #[test]
-#[should_panic(expected = "the first write still waits")]
 fn first_write_of_a_rejected_incoming_gateway_fails() {
     run_long_scenario(
         |_| {},
