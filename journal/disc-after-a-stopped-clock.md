@@ -14,4 +14,4 @@ that earlier. The owner takes the earlier of the two. If the connection closed b
 **Test.** `write_before_disc_is_refused_after_a_short_stop_of_its_forwarders_clock`, and the mutation `open-age-omits-stopped-clock`.
 
 **Cost.** One system call for each heartbeat, and an optional field in a reply between servers. If a client closes during a move without awaiting
-its replies, a write is dropped if another connection may have written its range at any earlier time.
+its replies, a write was dropped if another connection may have written its range at any earlier time, until [a later fix](move-drops-write-before-disc.md).

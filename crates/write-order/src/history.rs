@@ -40,6 +40,15 @@ pub struct WriteHistory {
     /// Saves most of the other searches.
     filter: Option<OverlapFilter>,
     min_evidence_time: Instant,
+    /// The time of the imported summary's ages, on the clock of its sender and on this one.
+    import: Option<(EpochTime, Instant)>,
+}
+
+/// A reading of the monotonic clock of the owner of `epoch`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct EpochTime {
+    pub epoch: Epoch,
+    pub time: Duration,
 }
 
 /// A write history for the volume's next owner. Time in transit makes it look newer, which is safe.
@@ -51,6 +60,9 @@ pub struct HistorySummary {
     pub other_forgotten_age: Duration,
     /// The writer, age and range of each recent write, oldest first.
     pub recent: Vec<(ConnectionId, Duration, Range<u64>)>,
+    /// The time at which the writes had these ages. A server of format version 4 omits it.
+    #[serde(default)]
+    pub reference_time: Option<EpochTime>,
 }
 
 impl HistorySummary {
@@ -58,6 +70,7 @@ impl HistorySummary {
         self.last_forgotten_age += duration;
         self.other_forgotten_age += duration;
         self.recent.iter_mut().for_each(|(_, age, _)| *age += duration);
+        self.reference_time.iter_mut().for_each(|reference| reference.time += duration);
     }
 }
 
@@ -82,7 +95,15 @@ impl WriteHistory {
         for (writer, age, range) in summary.recent {
             history.record_write(writer, range, get_time(age));
         }
+        history.import = summary.reference_time.map(|reference| (reference, now));
         history
+    }
+
+    /// Converts a time of the imported history. Its writes were shifted alike, so their order with the
+    /// result depends on no clock. The result precedes all later writes.
+    pub fn convert_imported_time(&self, time: EpochTime) -> Option<Instant> {
+        let (reference, imported_at) = self.import.filter(|(it, _)| it.epoch == time.epoch)?;
+        Some(Instant(imported_at.0.saturating_sub(reference.time.saturating_sub(time.time))))
     }
 
     fn from_forgotten_writes(forgotten: LastWrites) -> Self {
@@ -92,14 +113,16 @@ impl WriteHistory {
             latest: forgotten,
             filter: None,
             min_evidence_time: Instant::default(),
+            import: None,
         }
     }
 
-    pub fn create_summary(&self, next_epoch: Epoch, now: Instant) -> HistorySummary {
+    pub fn create_summary(&self, epoch: Epoch, now: Instant) -> HistorySummary {
         let summarize = |write: &RecentWrite| (write.writer, now - write.time, write.range.clone());
         let forgotten = self.forgotten.summarize_writes();
         HistorySummary {
-            next_epoch,
+            next_epoch: Epoch(epoch.0 + 1),
+            reference_time: Some(EpochTime { epoch, time: now.0 }),
             last_forgotten_writer: forgotten.last_writer,
             last_forgotten_age: now - forgotten.last_time,
             other_forgotten_age: now - forgotten.other_time,
@@ -228,6 +251,29 @@ mod tests {
         assert!(!history.has_conflict(FIRST, &(100..200), end_time));
         history.record_write(SECOND, 100..200, create_time(10));
         assert!(history.has_conflict(FIRST, &(100..200), end_time));
+    }
+
+    #[test]
+    fn imported_time_keeps_its_order_with_the_writes_on_any_clock() {
+        let mut previous = create_history();
+        previous.record_write(SECOND, 0..100, create_time(10));
+        for imported_at in [15, 20, 1000].map(create_time) {
+            let mut summary = previous.create_summary(Epoch(1), create_time(20));
+            summary.add_age(Duration::from_secs(2));
+            let mut history = WriteHistory::from_summary(summary, imported_at);
+            history.record_write(SECOND, 100..200, imported_at);
+            let convert_time = |epoch, seconds| {
+                let time = EpochTime { epoch: Epoch(epoch), time: Duration::from_secs(seconds) };
+                history.convert_imported_time(time)
+            };
+            let has_conflict = |range, seconds| {
+                history.has_conflict(FIRST, &range, convert_time(1, seconds).unwrap())
+            };
+            assert!(has_conflict(0..1, 10));
+            assert!(!has_conflict(0..1, 11));
+            assert!(has_conflict(100..101, 5000));
+            assert_eq!(convert_time(2, 11), None);
+        }
     }
 
     #[test]

@@ -16,7 +16,7 @@ mod rule;
 mod single_writer;
 mod socket;
 
-pub use history::{HistorySummary, WriteHistory};
+pub use history::{EpochTime, HistorySummary, WriteHistory};
 pub use rule::{
     ConnectionId, ConnectionStatus, WriteEvidence, WriteOrder, WriteRefusal, is_overlap,
 };

@@ -223,7 +223,9 @@ impl Placer {
     fn find_imported_history(&self, manifest: &Manifest) -> Option<HistorySummary> {
         let next_epoch = Epoch(manifest.epoch.0 + 1);
         let summary = self.node.connections.export_history(manifest.id, next_epoch)?;
-        manifest.owner.is_none().then_some(HistorySummary { next_epoch, ..summary })
+        // This server's clock is not that of the owner of `next_epoch`.
+        let reference_time = None;
+        manifest.owner.is_none().then_some(HistorySummary { next_epoch, reference_time, ..summary })
     }
 
     /// The other servers may then lack their leases only for a moment.

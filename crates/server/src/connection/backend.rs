@@ -8,6 +8,7 @@ use snapdisk_format::manifest::Manifest;
 use snapdisk_nbd::Request;
 use snapdisk_records::Versioned;
 use snapdisk_runtime::Instant;
+use snapdisk_write_order::EpochTime;
 
 use super::context::ConnectionContext;
 use super::error::ConnectionError;
@@ -69,6 +70,13 @@ impl Backend {
                 backend.submit_request(in_flight, pending, buffer_permit, delay).await
             }
             Self::Remote(backend) => backend.submit_request(in_flight, pending),
+        }
+    }
+
+    pub fn export_open_time(&self) -> Option<EpochTime> {
+        match self {
+            Self::Local(backend) => backend.export_open_time(),
+            Self::Remote(backend) => backend.export_open_time(),
         }
     }
 

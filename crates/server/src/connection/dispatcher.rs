@@ -172,6 +172,7 @@ impl<'a> Dispatcher<'a> {
                 .values_mut()
                 .filter(|pending| pending.request.command != Command::Write)
                 .for_each(|pending| pending.slot.set_guard(()));
+            let previous_open_time = backend.export_open_time();
             // If the owner stays, the old link keeps the volume in use until the new one is open.
             let old_link = is_link_outdated().then_some(backend);
             if let Some(Backend::Remote(link)) = &old_link
@@ -184,6 +185,7 @@ impl<'a> Dispatcher<'a> {
             backend = match self.role {
                 Role::VolumeClient { binding, is_read_only, .. } => {
                     self.context.runtime.mark_coverage("connection_followed_move");
+                    let binding = Binding { previous_open_time, ..binding };
                     let mut open = Box::pin(async {
                         let result = Backend::open_volume(context, binding, &origin, None).await;
                         // An undetected stop would make the writes of the move look newer than they are.

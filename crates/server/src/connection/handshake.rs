@@ -295,6 +295,7 @@ impl ClientService {
             has_written: false,
             is_new: true,
             needs_durable_reads: token.is_none(),
+            previous_open_time: None,
         };
         let _hint =
             token.map(|_| self.node.get_latest_engine().expect_write_back_session(manifest.id));

@@ -14,9 +14,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use snapdisk_cluster::ConnectionId;
 use snapdisk_format::manifest::Incarnation;
-use snapdisk_format::{ExportToken, VolumeId};
+use snapdisk_format::{Epoch, ExportToken, VolumeId};
 use snapdisk_nbd::{Command, CommandFlags, Request, Response};
 use snapdisk_runtime::Instant;
+use snapdisk_write_order::EpochTime;
 
 /// Makes a READ a control request. No client can send it, because validation refuses the flag.
 const RESEND_TIME_FLAG: CommandFlags = CommandFlags::from_bits_retain(1 << 15);
@@ -38,6 +39,9 @@ pub(crate) struct Binding {
     /// The client can reconnect after a failover, so it must read nothing that one can lose.
     #[serde(default)]
     pub(super) needs_durable_reads: bool,
+    /// The connection was still open at this time of its previous owner.
+    #[serde(default)]
+    pub(super) previous_open_time: Option<EpochTime>,
 }
 
 /// The volume, as of the time when a backend was opened.
@@ -48,6 +52,9 @@ pub(super) struct VolumeView {
     pub is_attached: bool,
     #[serde(default)]
     pub is_single_writer: bool,
+    /// A server of format version 4 omits it.
+    #[serde(default)]
+    pub epoch: Option<Epoch>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -12,6 +12,7 @@ use snapdisk_nbd::Request;
 use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_volume::BufferPermit;
 use snapdisk_volume::volume::{Reply, Session, SessionKind, Volume, VolumeError};
+use snapdisk_write_order::EpochTime;
 
 use super::abandoned_writes::{AcknowledgementBarrier, OrderGuard, WriteGuard};
 use super::context::ConnectionContext;
@@ -79,6 +80,7 @@ impl LocalBackend {
             size_bytes: manifest.size_bytes,
             is_attached: manifest.attachment.is_some(),
             is_single_writer: manifest.settings.is_single_writer,
+            epoch: Some(manifest.epoch),
         };
         let (filter, monitor) = (&context.write_filter, origin.monitor.clone());
         let order = filter.create_order_guard(
@@ -90,12 +92,20 @@ impl LocalBackend {
         let mut guard =
             filter.create_write_guard(&manifest, binding.connection, monitor, forwarder);
         guard.skip_earlier_writes_if(|| binding.is_new || session.is_sole_writer());
+        if let Some(time) = binding.previous_open_time {
+            guard.import_open_time(time);
+        }
         if binding.has_written {
             guard.register_writer();
         }
         let source = ExportSource::Volume(session);
         let backend = Self::new(context, origin, source, Some(guard), binding.needs_durable_reads);
         Ok((Self { order: Some(order), ..backend }, view))
+    }
+
+    /// Returns the last time at which the connection is known to have been open.
+    pub fn export_open_time(&self) -> Option<EpochTime> {
+        self.guard.as_ref()?.export_open_time()
     }
 
     pub fn open_snapshot(

@@ -8,13 +8,14 @@ use parking_lot::Mutex;
 use snapdisk_clock::{ClockSample, OwnerClock};
 use snapdisk_cluster::OwnerError;
 use snapdisk_format::manifest::Incarnation;
-use snapdisk_format::{Feature, VolumeId};
+use snapdisk_format::{Epoch, Feature, VolumeId};
 use snapdisk_nbd::{
     Client, ClientError, ClientTransmission, ErrorCode, ExportInfo, Features, PendingResponse,
     Request, Response,
 };
 use snapdisk_protocol::{Service, call_service, dial_member};
 use snapdisk_runtime::{FairPermit, Instant, TenantId, get_max_clock_drift};
+use snapdisk_write_order::EpochTime;
 
 use super::abandoned_writes::ForwardingGuard;
 use super::context::ConnectionContext;
@@ -32,6 +33,7 @@ pub(super) struct RemoteBackend {
     context: Arc<ConnectionContext>,
     owner: Incarnation,
     volume: VolumeId,
+    epoch: Option<Epoch>,
     guard: ForwardingGuard,
     origin: Origin,
     /// Large reads have weak references, so that the link closes when this is dropped.
@@ -134,6 +136,7 @@ impl RemoteBackend {
             context: context.clone(),
             owner,
             volume: binding.volume,
+            epoch: view.epoch,
             guard,
             origin: origin.clone(),
             client: Arc::new(Client::start(&context.runtime, transmission)),
@@ -159,6 +162,11 @@ impl RemoteBackend {
             drop(backend.send_control_request(&mut backend.state.lock(), resend_time));
         }
         Ok((backend, view))
+    }
+
+    /// Returns the last time of the owner after which the connection was found open.
+    pub fn export_open_time(&self) -> Option<EpochTime> {
+        Some(EpochTime { epoch: self.epoch?, time: self.guard.get_open_sample()?.owner_time.0 })
     }
 
     pub async fn admit_request(&self, request: &Request) -> Reservation {

@@ -98,6 +98,10 @@ impl ForwardingGuard {
         }
     }
 
+    pub(in crate::connection) fn get_open_sample(&self) -> Option<ClockSample> {
+        self.clients.connections.lock().get(&self.connection)?.open_sample
+    }
+
     /// Reports whether the client has closed, and is not known to have sent DISC.
     pub fn is_write_abandoned(&self, now: Instant) -> bool {
         let detector = self.monitor.get_close_detector();
@@ -182,9 +186,13 @@ impl ForwardedClient {
                 Some(ConnectionStatus::Unknown) => return Confirmation::Ended,
                 None => return Confirmation::Unanswered,
             };
+        self.record_confirmed_time(time);
+        confirmation
+    }
+
+    pub fn record_confirmed_time(&self, time: Instant) {
         let mut confirmed_until = self.confirmed_until.lock();
         *confirmed_until = time.max(*confirmed_until);
-        confirmation
     }
 }
 

@@ -169,7 +169,7 @@ impl WriteHistories {
     pub fn export_summary(&self, id: VolumeId, epoch: Epoch) -> Option<HistorySummary> {
         let order =
             self.histories.lock().get(&id).filter(|entry| entry.epoch == epoch)?.order.clone();
-        Some(order.history.lock().create_summary(Epoch(epoch.0 + 1), self.runtime.now()))
+        Some(order.history.lock().create_summary(epoch, self.runtime.now()))
     }
 
     pub fn import_summary(&self, id: VolumeId, summary: HistorySummary) {

@@ -10,14 +10,14 @@ use parking_lot::Mutex;
 use snapdisk_block::{Operation, WriteKind};
 use snapdisk_clock::ClockMonitor;
 use snapdisk_cluster::{Cluster, ConnectionId, Peers};
-use snapdisk_format::WriteSequence;
 use snapdisk_format::manifest::{Durability, Incarnation, Manifest};
+use snapdisk_format::{Epoch, WriteSequence};
 use snapdisk_nbd::{Command, Request};
 use snapdisk_runtime::{Instant, Runtime, Task};
 use snapdisk_volume::BufferPermit;
 use snapdisk_volume::volume::{OrderCheck, Reply, Volume, VolumeError, Write, WriteData};
 use snapdisk_write_order::{
-    ConnectionStatus, WriteEvidence, WriteHistory, WriteOrder, WriteRefusal,
+    ConnectionStatus, EpochTime, WriteEvidence, WriteHistory, WriteOrder, WriteRefusal,
 };
 
 use super::arrival_order::OrderGuard;
@@ -96,7 +96,9 @@ impl AbandonedWriteFilter {
             needs_store_dates: !self.config.skip_overwrite_waits
                 && manifest.epoch_durability == Durability::Replicated,
             writer: OnceLock::new(),
+            epoch: manifest.epoch,
             opened_at,
+            imported_open_time: None,
             start_time: Instant::default(),
             preceding_write_time: Mutex::default(),
             arrivals: Mutex::new(WriteArrivals { last_time: opened_at, silence: Range::default() }),
@@ -212,7 +214,10 @@ pub(in crate::connection) struct WriteGuard {
     needs_store_dates: bool,
     /// Set by the first write.
     writer: OnceLock<Arc<WriterState>>,
+    epoch: Epoch,
     opened_at: Instant,
+    /// A time of the imported history at which the client's connection was still open.
+    imported_open_time: Option<Instant>,
     /// Other connections' writes before this time of the history precede this connection.
     start_time: Instant,
     /// The last write of another connection that is known to precede the sending of one of these.
@@ -235,6 +240,26 @@ impl WriteGuard {
         if is_sole_writer() {
             self.start_time = end_time;
         }
+    }
+
+    /// `time` is the result of [`Self::export_open_time`] on the previous owner, or its forwarder's equivalent.
+    pub fn import_open_time(&mut self, time: EpochTime) {
+        let time = self.order.history.lock().convert_imported_time(time);
+        match &self.client {
+            Some(client) => client.record_confirmed_time(time.unwrap_or_default()),
+            None => self.imported_open_time = time,
+        }
+    }
+
+    pub fn export_open_time(&self) -> Option<EpochTime> {
+        self.monitor.get_close_detector().probe_close(self.filter.runtime.now());
+        Some(EpochTime { epoch: self.epoch, time: self.get_open_time()?.0 })
+    }
+
+    /// The history's times before `opened_at` are ages on another clock, and this one may have stopped
+    /// since the connection was last open. So an earlier time does not count.
+    fn get_open_time(&self) -> Option<Instant> {
+        Some(self.monitor.get_open_time()).filter(|&time| time >= self.opened_at)
     }
 
     fn has_conflict(&self, history: &WriteHistory, range: &Range<u64>, since: Instant) -> bool {
@@ -514,10 +539,7 @@ impl WriteGuard {
         let (status, open_at) = match is_closed {
             false => (ConnectionStatus::Open, end_time),
             true if detector.has_pending_disconnect() => {
-                // The history's times before `opened_at` are ages on another clock, and this one may
-                // have stopped since the connection was last open.
-                let open_at =
-                    Some(self.monitor.get_open_time()).filter(|&time| time >= self.opened_at);
+                let open_at = self.get_open_time().or(self.imported_open_time);
                 (ConnectionStatus::Disconnected, open_at.unwrap_or_default())
             }
             true => (ConnectionStatus::Closed, Instant::default()),

@@ -241,17 +241,49 @@ fn short_stop_of_a_forwarders_clock_is_detected_before_its_first_write_follows_a
 }
 
 #[test]
-#[should_panic(expected = "a move dropped a write that preceded DISC")]
 fn write_before_disc_and_a_half_close_is_applied_after_a_move() {
-    run_cluster(SERVER_COUNT, async |cluster| {
-        let other = cluster.connect_new_volumes(0, 1).await.remove(0);
-        let transmission = cluster.open_export(0, "v0").await.unwrap();
-        other.write(1 << 20, create_block(2)).await.unwrap();
-        cluster.sleep(3.0).await;
-        let send_write = send_writes_and_half_close(transmission, 1, true);
-        let (mut reader, mut replies) = (move_slowly(cluster, 0.3, send_write).await, Vec::new());
-        reader.read_to_end(&mut replies).await.ok();
-        assert!(!replies.is_empty(), "a move dropped a write that preceded DISC");
-        assert_eq!(other.read(0, BLOCK_BYTES).await.unwrap(), create_block(1));
-    });
+    for server_index in 0..SERVER_COUNT {
+        run_cluster(SERVER_COUNT, async |cluster| {
+            let other = cluster.connect_new_volumes(0, 1).await.remove(0);
+            let transmission = cluster.open_export(server_index, "v0").await.unwrap();
+            other.write(1 << 20, create_block(2)).await.unwrap();
+            cluster.sleep(3.0).await;
+            let send_write = send_writes_and_half_close(transmission, 1, true);
+            let (mut reader, mut replies) =
+                (move_slowly(cluster, 0.3, send_write).await, Vec::new());
+            reader.read_to_end(&mut replies).await.ok();
+            assert!(!replies.is_empty(), "a move dropped a write that preceded DISC");
+            assert_eq!(other.read(0, BLOCK_BYTES).await.unwrap(), create_block(1));
+        });
+    }
+}
+
+/// The pause stops the forwarder's clock, and the replacement precedes the move or follows it.
+#[test]
+fn write_before_disc_does_not_replace_a_later_write_across_a_move() {
+    for (server_index, is_replaced_first) in [(1, true), (2, true), (2, false)] {
+        run_cluster(SERVER_COUNT, async |cluster| {
+            let other = connect_writers(cluster, &[0]).await.remove(0);
+            let transmission = cluster.open_export(server_index, "v0").await.unwrap();
+            cluster.sleep(3.0).await;
+            let write_twice = async {
+                cluster.sleep(0.01).await;
+                let reader = send_writes_and_half_close(transmission, 1, true).await;
+                cluster.sleep(0.01).await;
+                let replace_block = async || other.write(0, create_block(2)).await.unwrap();
+                if is_replaced_first {
+                    replace_block().await;
+                }
+                cluster.move_volume("v0", 0, 1).await;
+                if !is_replaced_first {
+                    replace_block().await;
+                }
+                reader
+            };
+            let pause = pause_server(cluster, server_index, 0.0..0.9, true);
+            let mut reader = futures::join!(write_twice, pause).0;
+            reader.read_to_end(&mut Vec::new()).await.ok();
+            assert_eq!(other.read(0, BLOCK_BYTES).await.unwrap(), create_block(2));
+        });
+    }
 }
