@@ -20,7 +20,7 @@ A `detach` that names the expired attachment removes the record, since its calle
 
 An independent test of this fix, by a model, resumed gateways during the expiry's commit. Their link opened first and the expiry then ended it, in 9 of 24 tries, so the expiry now checks the absence again under its pause.
 
-A gateway that kept running still fails at its expiry, as the manual says. Its clients get the error, so that loss is not silent.
+A gateway that kept running still failed at its expiry, which was [a mistake](expiry-of-a-running-gateway.md).
 
 **Cost.** A field of format version 5. Readers and snapshots between the expiry and the resume lack the unflushed writes if the owner had failed too.
 

@@ -83,7 +83,7 @@ async fn try_run_link(
     }
 }
 
-/// The first link of a resumed gateway also continues an attachment that has expired meanwhile.
+/// Also continues an attachment that has expired meanwhile, if its volume has not changed since.
 async fn open_link(
     context: &Context<impl Completion>,
     owner: &Incarnation,
@@ -92,7 +92,6 @@ async fn open_link(
     let result = context.cluster.call_server(owner, call).await;
     if let (Err(Refusal::AttachmentEnded), &Call::Open(Export::Volume { volume, attachment })) =
         (&result, call)
-        && context.is_resuming()
     {
         let call = Call::OpenExpired { volume, attachment };
         let link = context.cluster.call_server_if_supported(owner, &call).await?;

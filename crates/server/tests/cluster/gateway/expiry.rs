@@ -1,4 +1,4 @@
-//! The resume of a gateway whose attachment has expired.
+//! The resume or the return of a gateway whose attachment has expired.
 
 use std::time::Duration;
 
@@ -49,6 +49,21 @@ fn resume_saves_the_retained_writes_if_the_volume_is_unchanged() {
     });
 }
 
+#[test]
+fn running_gateway_saves_its_writes_if_the_volume_is_unchanged() {
+    run_configured_cluster(3, configure_expiry, async |cluster| {
+        let host = expire_attachment(cluster).await;
+        host.process.resume();
+        host.client.flush().await.expect("the expiry has discarded an acknowledged write");
+        host.write_block(1, 3).await;
+        host.gateway.detach().await.unwrap();
+        let next = Host::attach_incoming(cluster, "source").await;
+        assert_eq!(next.gateway.get_export_name(), host.gateway.get_export_name());
+        next.expect_block(0, 2).await;
+        next.expect_block(1, 3).await;
+    });
+}
+
 #[derive(Clone, Copy, Debug)]
 enum Change {
     Write,
@@ -59,7 +74,8 @@ enum Change {
 
 #[test]
 fn resume_is_refused_after_a_change_of_the_volume() {
-    for change in [Change::Write, Change::Attach, Change::Restore, Change::Detach] {
+    let changes = [Change::Write, Change::Attach, Change::Restore, Change::Detach];
+    for (change, is_running) in changes.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         run_configured_cluster(3, configure_expiry, async |cluster| {
             let host = expire_attachment(cluster).await;
             match change {
@@ -82,7 +98,12 @@ fn resume_is_refused_after_a_change_of_the_volume() {
                     cluster.nodes[1].call(detach).await.unwrap();
                 }
             }
-            let error = host.resume_as(cluster, "resumed").await.err();
+            let error = if is_running {
+                host.process.resume();
+                Some(host.gateway.wait_until_failed().await)
+            } else {
+                host.resume_as(cluster, "resumed").await.err()
+            };
             assert_eq!(error, Some(GatewayError::AttachmentEnded), "{change:?}");
             assert_eq!(get_holder(cluster).await, None);
         });
