@@ -184,8 +184,13 @@ Each topic lists its basic designs first.
 - [An incoming gateway dropped a first write that DISC followed](first-write-before-disc.md)
 - [A kernel device's waiting write replaced a later write of the source](waiting-write-of-a-kernel-device.md)
 - [Unread writes of an incoming gateway replaced later writes of the source](unread-writes-of-an-incoming-gateway.md)
+- [A new owner let a waiting write replace a later write of the source](tolerance-of-a-new-owner.md)
+- [A delayed call for the handover displaced a continued source](delayed-call-for-the-handover.md)
+- [Writes that wait for the tags of an incoming device](waiters-for-a-devices-tags.md)
+- [A change of a queue attribute deadlocked an incoming gateway](queue-attribute-deadlocked-a-gateway.md)
 - [A rejected gateway blocked its device for a day](rejected-gateway-blocked-its-device.md)
 - [A resume after the expiry discarded its writes if the host was cut off from the owner](relocation-after-an-expiry.md)
+- [A gateway that was cut off beyond its expiry deleted its writes](expiry-of-a-running-gateway.md)
 - [A restart of the only server refused a legitimate handover](restart-refused-a-handover.md)
 
 ## Kernel devices and hosts
@@ -295,7 +300,7 @@ Each topic lists its basic designs first.
 - [A reload made a gateway drop the writes before a sole client's DISC](writes-before-disc-after-a-reload.md)
 - [After a release, replies waited for their own connections' backlog](replies-waited-for-their-own-backlog.md)
 - [A short stop of a clock in a slow move hid an abandoned write](short-clock-stop-in-a-slow-move.md)
-- [A move drops a write that precedes DISC and a half-close](move-drops-write-before-disc.md)
+- [A move dropped a write that preceded DISC and a half-close](move-drops-write-before-disc.md)
 
 ## NBD connections
 

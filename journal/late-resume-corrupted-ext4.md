@@ -36,3 +36,16 @@ Models that worked on those fixes noted three more windows.
 | The driver closed the socket of a stalled gateway, which kept renewing its deadline until it was killed. A resume then revived a device that had failed a request. | The deadline is renewed only while the socket is open. | `resume_deadline_counts_from_the_drivers_close_of_the_socket` fails without it. |
 | The task that ended the deadline was woken together with the one that sends the EIO replies, so a kill could fall between them. It was never seen. | A callback ends the deadline before the first request fails. | `failure_callback_precedes_the_first_failed_request` checks that order. |
 | After a slow reload, the new program replaced a closed socket, however long ago the driver had closed it. | The deadline also applies to a closed inherited socket. | `reload_does_not_replace_a_socket_that_has_been_closed_for_the_stall_timeout` fails without it. |
+
+## The kill after a long pause
+
+A second attempt, on paper, found no sound rule, so `gateway_that_is_killed_after_a_long_pause_is_resumed` is still expected to fail. With the default stall timeout it takes a pause of 24 hours, and a wrong rule corrupts ext4.
+
+| Evidence | Defect |
+|---|---|
+| The time of the death, from a second process or a System V semaphore with `SEM_UNDO` | It is not the time of the socket's close. The driver closes the socket of a paused gateway when a signal interrupts a blocked send. |
+| A second process that polls the socket | A freeze of the control group stops it too, and systemd kills it with the unit. |
+| The device's counts of completed requests, which include failed ones, against those at the last renewal | It is sound only for a device that was idle from that renewal on, and `iostats` can turn the counts off. |
+| Those counts against an exact count of the gateway's replies | A reply that the kill has lost, or the kernel's own flushes, can cancel out a failed write. |
+| A probing read that waits for the new socket, since the driver fails all requests at once after the first timeout | Nothing shows that the read has reached the driver before the socket. |
+| The driver's messages in the kernel's log | They are rate-limited, so a missing one proves nothing. |

@@ -26,8 +26,10 @@
 | Refuse only a write that overlaps one of the source | Not built. The owner would record ranges on each write, and a database rewrites its last block at once after a migration. |
 
 **What no rule can fix.** If the gateway does not run from t to t + d, "the source writes, then the destination" and the reverse give it the same observations. A rule must fail the guest in the first history, or lose the write in the second.
-It fails the guest for d above 1 s. The same holds for a next owner, whose time of the source's write includes a message's delay or the time without an owner.
-`source_that_is_continued_at_once_keeps_its_write_across_a_move` is expected to fail.
+Only a third party that runs in that time could order them. The kernel dates neither the bytes of a stream socket nor a block request, and a second process stops with the gateway's control group or machine.
+So the choice is only where to switch: the owner admits the write if the source's last one is within 1 s of t, and otherwise fails the guest. A shorter limit would fail a correct migration whenever a busy
+destination delays its gateway, to protect a source that is continued after the guest has run elsewhere. `source_that_is_continued_at_once_keeps_its_write_beside_a_paused_gateway` is expected to fail.
+This entry first claimed the same for a next owner, which was [wrong](tolerance-of-a-new-owner.md).
 
 **Cost.** A source that still writes now keeps the volume, and the destination gets EIO, also if the handover would take under 1 s. So does a legitimate migration that completes over 1 s into a pause of a socket's gateway,
 or into a backlog of one of its connections, if the source writes in that time. The handover after a detach takes one more call, and up to 50 ms for a device. Nothing changes after the handover.
@@ -44,12 +46,12 @@ An independent test of it, by a model, found both without a fault.
 
 | Mistake | Correction | Test |
 |---|---|---|
-| A healthy reader with 64 or more requests in flight kept a device from counting as free of writes, so a legitimate migration got EIO. | Withdrawn, so this is open; see below. | `reads_that_use_all_tags_and_complete_do_not_prevent_the_handover` |
+| A healthy reader with 64 or more requests in flight kept a device from counting as free of writes, so a legitimate migration got EIO. | Withdrawn; see below. | `reads_that_use_all_tags_and_complete_do_not_prevent_the_handover` |
 | A write before `DISC` had kept the tolerance of 1 s, since it has an exact check of its own. Its handover admitted another connection's write, which has none. | It has the same tolerance as any write. The earliest bound of all waiting writes alone would not do, since the first call may have been sent. A source that writes after it now keeps the volume. | `write_before_disc_does_not_admit_a_write_of_another_connection` |
 
 **The withdrawn correction** let a sample with many used tags count later, once more requests than tags had completed and no write had appeared. Another independent test, by a model, showed that it lost a saved write:
-with 900 slow readers and 128 tags, a write waited for seconds, and then replaced the source's later one, in two runs of two. The count of waiters has no bound, and the driver does not show it. A needless refusal is the smaller harm, so
-its test is an expected failure, and the loss has no regression test yet. Left to try: order the write against a probe that the gateway itself queues on the device.
+with 900 slow readers and 128 tags, a write waited for seconds, and then replaced the source's later one, in two runs of two. The count of waiters has no bound, and the driver does not show it. A needless refusal is the smaller harm.
+[A later entry](waiters-for-a-devices-tags.md) has the regression test of that loss, and a narrower correction.
 
 ## A forwarder of format version 4 after a refusal
 

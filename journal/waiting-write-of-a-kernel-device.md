@@ -36,7 +36,7 @@ so a rule without clocks must refuse both, and would fail each migration whose s
 A source that keeps writing now wins against a handover that takes over 1 s. Two legitimate migrations are refused, since their order is unknown: one that completes while the destination's gateway is dead or paused, and
 one whose source has detached or died unseen, while the volume then has no owner for over 1 s. The guest gets EIO, and the volume has all acknowledged writes.
 
-**Limits.** The tolerance of 1 s has since been [narrowed](unread-writes-of-an-incoming-gateway.md). A source whose write falls into the transit of an accepted call still loses. A source of format version 4 sends no report.
+**Limits.** The tolerance of 1 s has since been [narrowed](unread-writes-of-an-incoming-gateway.md). A source whose write fell into the transit of an accepted call still lost, until [a later fix](delayed-call-for-the-handover.md). A source of format version 4 sends no report.
 
 **Tests.** `waiting_write_is_ordered_with_the_source_across_a_change_of_the_owner`, `waiting_write_does_not_take_the_volume_from_a_source_that_was_never_idle`, `write_after_a_deferred_handover_takes_over_during_a_failover`,
 and with the kernel's driver `write_that_waits_in_the_driver_does_not_replace_a_later_write_of_the_source` and `resumed_device_takes_over_after_writes_of_the_source_during_its_absence`.

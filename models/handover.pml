@@ -29,7 +29,10 @@
  * Variant IGNORE_OTHER_GATEWAY: it follows the source's detach although another gateway waits too
  * Variant NO_IDLE_REPORT:       a replaying source does not report the time of its last write
  * Variant NO_STORED_IDLE_TIME:  the manifest does not have that time
+ * Variant INHERITED_TOLERANCE:  an owner tolerates an error in a time that it has not measured itself
+ * Variant MINIMUM_IN_REPLAY:    a report cannot raise that time, although the replay has later writes
  * Variant LATE_ARRIVAL:         a device's write counts as arrived when the gateway reads it
+ * Variant ARRIVAL_FROM_AGE:     the arrival follows from an age in the call, which omits its transit
  * Variant DETACH_BEFORE_READ:   it follows the source's detach while a write may wait unread */
 #define OWNER_COUNT 3
 #define MAX_WRITES 2
@@ -57,9 +60,20 @@ bit has_other_gateway;
 /* A write that is never withdrawn, and can wait unread for any time. The model omits clocks: each
  * `knows` is a time of the source's last write that is later than the arrival in the call. */
 bit has_device_write, is_device_write_read, is_device_write_obsolete;
-bit source_knows, manifest_knows, owner_knows[OWNER_COUNT];
+bit source_knows, manifest_knows, measured_knows[OWNER_COUNT], inherited_knows[OWNER_COUNT];
+/* The source's last write has followed that arrival by less than any tolerance. */
+bit is_source_write_close;
+
+#define owner_knows(server) \
+  (measured_knows[server] || inherited_knows[server] && !(INHERITED_TOLERANCE && is_source_write_close))
 
 #define is_serving(server) (known_attachment[server] == SOURCE && (!is_paused[server] || NO_PAUSE))
+
+/* Each report is an upper bound for the writes that the source has received before it. */
+inline report_write_time() {
+  inherited_knows[source_link] = source_knows && !NO_IDLE_REPORT &&
+    (inherited_knows[source_link] || is_replay_pending[source_link] && !MINIMUM_IN_REPLAY)
+}
 
 active proctype source() {
 end: do
@@ -71,19 +85,25 @@ end: do
     is_write_obsolete = is_closed;
     is_device_write_obsolete = has_device_write;
     source_knows = (LATE_ARRIVAL -> is_device_write_read : has_device_write);
-    owner_knows[source_link] = source_knows;
+    if :: is_source_write_close = source_knows :: is_source_write_close = 0 fi;
+    /* A write is part of a replay only if it precedes its link, which starts with a report. */
+    if
+    :: is_replay_pending[source_link] -> report_write_time()
+    :: else -> measured_knows[source_link] = source_knows
+    fi;
     assert(attachment != INCOMING)
   }
   :: atomic { source_link != owner && attachment == SOURCE -> source_link = owner }
   :: atomic {
     is_replay_pending[source_link] && applied[source_link] >= acknowledged ->
-    is_replay_pending[source_link] = 0;
-    owner_knows[source_link] = source_knows && !NO_IDLE_REPORT
+    report_write_time();
+    is_replay_pending[source_link] = 0
   }
+  :: atomic { attachment == SOURCE -> report_write_time() }
   :: atomic {
     source_link == owner && is_serving(owner) && !is_paused[owner] && !is_replay_pending[owner] ->
     durable = applied[owner]; attachment = DETACHED; known_attachment[owner] = DETACHED;
-    manifest_knows = owner_knows[owner] && !NO_STORED_IDLE_TIME
+    manifest_knows = (measured_knows[owner] || inherited_knows[owner]) && !NO_STORED_IDLE_TIME
   }
   od
 }
@@ -93,7 +113,7 @@ end: do
   :: atomic { durable < applied[owner] -> durable++ }
   :: atomic {
     owner < OWNER_COUNT - 1 -> owner++;
-    applied[owner] = durable; known_attachment[owner] = attachment; owner_knows[owner] = manifest_knows;
+    applied[owner] = durable; known_attachment[owner] = attachment; inherited_knows[owner] = manifest_knows;
     is_replay_pending[owner] = attachment == SOURCE
   }
   :: atomic {
@@ -152,7 +172,7 @@ active [OWNER_COUNT] proctype handover() {
 end_call:
   atomic {
     server <= owner &&
-    (is_write_call_sent || is_device_write_read && !owner_knows[server] ||
+    (is_write_call_sent || is_device_write_read && (!owner_knows(server) || ARRIVAL_FROM_AGE) ||
      is_detach_call_sent && known_attachment[server] != SOURCE &&
        (!has_other_gateway || IGNORE_OTHER_GATEWAY)) &&
     (known_attachment[server] == SOURCE && (!is_replay_pending[server] || NO_REPLAY_WAIT) &&

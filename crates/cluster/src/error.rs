@@ -76,6 +76,7 @@ impl From<VolumeError> for OwnerError {
             VolumeError::ReplayPending
             | VolumeError::HandoverTimeout
             | VolumeError::HandoverTriggerMissing
+            | VolumeError::HandoverCallDelayed
             | VolumeError::HandoverExpected
             | VolumeError::Unfenced(_)
             | VolumeError::ConnectionExpected { .. } => ErrorCode::Unavailable,

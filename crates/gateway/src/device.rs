@@ -275,14 +275,9 @@ impl<C: Completion> QueuedDevice<C> {
         self.handover_gate.set_closed(is_incoming);
     }
 
-    pub(crate) fn create_heartbeat(
-        &self,
-        size_bytes: u64,
-        is_idle: bool,
-        is_first: bool,
-    ) -> Command {
+    pub(crate) fn create_heartbeat(&self, size_bytes: u64, is_idle: bool) -> Command {
         let queue = self.queue.lock();
-        let write_time = queue.get_write_time().filter(|_| is_first);
+        let write_time = queue.get_write_time();
         queue.create_heartbeat(size_bytes, is_idle, write_time.map(|it| self.runtime.now() - it))
     }
 

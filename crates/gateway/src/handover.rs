@@ -11,16 +11,19 @@ use futures::future::BoxFuture;
 use snapdisk_block::Completion;
 use snapdisk_format::manifest::{CleanEnds, Incarnation};
 use snapdisk_protocol::gateway::{
-    Call, Export, HandoverRequest, HandoverTrigger, Refusal, Resolved, TakenOver,
+    Call, Export, HandoverRequest, HandoverTrigger, OwnerClockSample, Refusal, Resolved, TakenOver,
 };
 use snapdisk_runtime::Instant;
 
+use crate::cluster::{RETRY_BACKOFF, take_retry_delay};
 use crate::context::Context;
 use crate::error::GatewayError;
 use crate::handover_gate::Arrival;
 
 /// Once all writes are durable, only the next export name depends on how the attachment has ended.
 const DRAINED_LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
+/// A replaced owner can still ask for a sample, which must not displace that of its successor.
+const MAX_CLOCK_SAMPLE_COUNT: usize = 8;
 
 /// Returns `true` once this gateway has the attachment, and `false` if it has detached without one.
 /// `follow_owner` serves reads until the link's attachment ends.
@@ -132,13 +135,13 @@ async fn take_over_attachment(
     trigger: HandoverTrigger,
     follows_source_end: bool,
 ) -> Result<(), Refusal> {
-    let Context { cluster, config, .. } = context;
+    let config = &context.config;
     let (Export::Volume { volume, attachment }, Some(source)) =
         (context.export, context.get_handover_source())
     else {
         return Ok(());
     };
-    let call = Call::TakeOver(HandoverRequest {
+    let request = HandoverRequest {
         volume,
         source,
         attachment,
@@ -147,9 +150,9 @@ async fn take_over_attachment(
         trigger: Some(trigger),
         sent_at: Duration::ZERO,
         follows_source_end,
-    });
-    let servers = cluster.list_servers_from(Some(&owner.address));
-    let taken_over: TakenOver = cluster.call_any_server(&servers, &call).await?;
+        clock_samples: Vec::new(),
+    };
+    let taken_over = send_handover_request(context, owner, request).await?;
     *owner = taken_over.owner;
     // The answer's delay and the margin for the drift of two clocks make this time too late, not too early.
     let get_start =
@@ -160,6 +163,30 @@ async fn take_over_attachment(
     context.runtime.mark_coverage("gateway_took_over");
     tracing::info!("took the attachment over");
     Ok(())
+}
+
+/// Repeats `request` with each sample of its clock that an owner asks for.
+async fn send_handover_request(
+    context: &Context<impl Completion>,
+    owner: &Incarnation,
+    mut request: HandoverRequest,
+) -> Result<TakenOver, Refusal> {
+    let Context { runtime, cluster, .. } = context;
+    let mut backoff = RETRY_BACKOFF;
+    loop {
+        let servers = cluster.list_servers_from(Some(&owner.address));
+        let result = cluster.call_any_server(&servers, &Call::TakeOver(request.clone())).await;
+        let Err(Refusal::ClockSampleRequired { log, owner_time }) = result else { return result };
+        let samples = &mut request.clock_samples;
+        let is_repeated = samples.iter().any(|it| it.log == log);
+        samples.retain(|it| it.log != log);
+        samples.insert(0, OwnerClockSample { log, owner_time, received_at: runtime.now().0 });
+        samples.truncate(MAX_CLOCK_SAMPLE_COUNT);
+        if is_repeated {
+            runtime.mark_coverage("handover_call_delayed");
+            runtime.sleep(take_retry_delay(&mut backoff, runtime)).await;
+        }
+    }
 }
 
 /// Returns the outcome of an attachment that a server has reported as ended. The manifest shows

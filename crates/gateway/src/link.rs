@@ -117,15 +117,15 @@ async fn send_commands(
             biased;
             size_bytes = &mut size_change => {
                 // The first one precedes the replay.
-                let is_first = std::mem::replace(&mut exported_size_bytes, size_bytes) == 0;
+                exported_size_bytes = size_bytes;
                 size_change.set(context.device.wait_for_exported_size(size_bytes));
-                let command = context.device.create_heartbeat(size_bytes, is_idle, is_first);
+                let command = context.device.create_heartbeat(size_bytes, is_idle);
                 writer.push_frame(&command, Bytes::new());
             }
             () = context.device.fill_batch(&mut writer) => {}
             () = &mut heartbeat => {
                 is_idle = context.device.is_idle();
-                let command = context.device.create_heartbeat(exported_size_bytes, is_idle, false);
+                let command = context.device.create_heartbeat(exported_size_bytes, is_idle);
                 writer.push_frame(&command, Bytes::new());
                 heartbeat = context.runtime.sleep_aligned(GATEWAY_HEARTBEAT_INTERVAL);
             }
@@ -264,7 +264,7 @@ mod tests {
                     drop(socket_link.lock().take_if(|_| is_cancelled));
                 });
                 let mut writer = FrameWriter::new(Box::new(socket));
-                writer.push_frame(&device.create_heartbeat(0, false, false), Bytes::new());
+                writer.push_frame(&device.create_heartbeat(0, false), Bytes::new());
                 let (link_runtime, link_device) = (runtime.clone(), device.clone());
                 let send =
                     async move { drop(send_backlog(&link_runtime, link_device, writer).await) };

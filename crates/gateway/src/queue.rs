@@ -213,7 +213,6 @@ impl<C: Completion> RequestQueue<C> {
         self.flush_all_writes(None);
     }
 
-    /// `write_idle_time` is only for the first command of a link.
     pub fn create_heartbeat(
         &self,
         exported_size_bytes: u64,

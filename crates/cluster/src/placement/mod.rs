@@ -22,7 +22,7 @@ use snapdisk_format::{Epoch, LogId, VolumeId};
 use snapdisk_records::Versioned;
 use snapdisk_store::ETag;
 use snapdisk_volume::AcquireError;
-use snapdisk_volume::volume::Volume;
+use snapdisk_volume::volume::{GatewayWriteAge, Volume};
 
 use crate::connections::HistorySummary;
 use crate::error::OwnerError;
@@ -69,6 +69,9 @@ pub struct AcquireVolume {
     /// The recipient's initial measurements of the volume.
     #[serde(default)]
     load: VolumeLoad,
+    /// In a planned move. A server of format version 4 ignores it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    gateway_write_age: Option<GatewayWriteAge>,
 }
 
 impl AcquireVolume {
@@ -77,7 +80,14 @@ impl AcquireVolume {
         let sent_manifest = is_small.then(|| (manifest.value.clone(), manifest.etag.0.clone()));
         let previous_owner = manifest.owner.as_ref().map(|owner| owner.name.clone());
         let load = VolumeLoad { previous_owner, ..VolumeLoad::default() };
-        Self { id: manifest.id, manifest: sent_manifest, closed_log: None, history: None, load }
+        Self {
+            id: manifest.id,
+            manifest: sent_manifest,
+            closed_log: None,
+            history: None,
+            load,
+            gateway_write_age: None,
+        }
     }
 
     pub(crate) fn with_closed_log(self, log: Option<&ClosedLog>) -> Self {
@@ -98,6 +108,7 @@ impl ServerRequest for AcquireVolume {
             let message = format!("server {} is draining", placer.node.name);
             return Err(ApiError::new(ErrorCode::Unavailable, message));
         }
+        let received_at = placer.node.runtime.now();
         if let Some(summary) = self.history {
             placer.node.connections.import_history(self.id, summary);
         }
@@ -112,7 +123,12 @@ impl ServerRequest for AcquireVolume {
         }
         let manifest = self.manifest.map(|(value, etag)| Versioned { value, etag: ETag(etag) });
         Ok(match placer.acquire_locally(self.id, manifest).await? {
-            VolumeLocation::Local(_) => placer.node.get_latest_engine().get_incarnation().clone(),
+            VolumeLocation::Local(volume) => {
+                if let Some(age) = self.gateway_write_age {
+                    volume.import_gateway_write_age(age, received_at);
+                }
+                placer.node.get_latest_engine().get_incarnation().clone()
+            }
             VolumeLocation::Remote(owner) => owner,
         })
     }

@@ -256,6 +256,7 @@ impl Mover {
         let manifest = volume.get_manifest();
         let mut request = AcquireVolume::new(&manifest);
         request.history = self.node.connections.export_history(manifest.id, manifest.epoch);
+        request.gateway_write_age = volume.export_gateway_write_age();
         let load = self.node.load_meter.get_volume_measurement(manifest.id).load;
         request.load = VolumeLoad { previous_owner: Some(self.node.name.clone()), ..load };
         self.node.load_meter.set_volume_load(manifest.id, None);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use snapdisk_format::manifest::{HandoverSource, Incarnation};
-use snapdisk_format::{AttachmentId, VolumeId};
+use snapdisk_format::{AttachmentId, LogId, VolumeId};
 
 use super::EndpointId;
 
@@ -25,6 +25,18 @@ pub struct HandoverRequest {
     /// The gateway knew of the source's end before the write of `trigger` arrived.
     #[serde(default)]
     pub follows_source_end: bool,
+    /// For a write's trigger, the owner needs a sample of its own clock.
+    #[serde(default)]
+    pub clock_samples: Vec<OwnerClockSample>,
+}
+
+/// It bounds a write's arrival on an owner's clock, however long the call is in transit.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OwnerClockSample {
+    pub log: LogId,
+    pub owner_time: Duration,
+    /// A reading of the gateway's monotonic clock that follows `owner_time`.
+    pub received_at: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -20,7 +20,7 @@ use snapdisk_format::{AttachmentId, ExportToken, LogId, SnapshotId, VolumeId};
 
 pub use fork::{AttachForkRequest, Forked};
 pub use frame::{FrameReader, FrameWriter};
-pub use handover::{HandoverRequest, HandoverTrigger, TakenOver};
+pub use handover::{HandoverRequest, HandoverTrigger, OwnerClockSample, TakenOver};
 pub use snapdisk_format::export::EndpointId;
 
 /// A server that holds its lease sends [`Event::Progress`] at least this often, unless the link is idle.
@@ -195,6 +195,9 @@ pub enum Refusal {
     /// Only for [`HandoverTrigger::Write`].
     #[error("the source has continued to write since the incoming gateway received its write")]
     SourceContinued,
+    /// Only for [`HandoverTrigger::Write`]. The gateway repeats the call with an [`OwnerClockSample`].
+    #[error("the handover needs a new sample of the owner's clock")]
+    ClockSampleRequired { log: LogId, owner_time: Duration },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -227,7 +230,7 @@ pub enum Command {
         /// gateway of format version 3 omits it, and such a server ignores the trailing byte.
         #[serde(deserialize_with = "deserialize_trailing_field")]
         is_idle: bool,
-        /// In a link's first command, the time since a client's last write. A gateway of format
+        /// The time since a client's last write. A link's first command has it. A gateway of format
         /// version 4 omits it, and such a server ignores the trailing bytes.
         #[serde(deserialize_with = "deserialize_trailing_field")]
         write_idle_time: Option<Duration>,

@@ -83,17 +83,27 @@ impl VolumeRequest for HandOverAttachment {
             trigger,
             sent_at,
             follows_source_end,
+            clock_samples,
             ..
         } = self.into();
+        let Node { runtime, .. } = &*cluster.node;
+        let log = cluster.node.get_latest_engine().get_incarnation().log;
+        let request_sample = || Refusal::ClockSampleRequired { log, owner_time: runtime.now().0 };
         let condition = match trigger {
             None => HandoverCondition::Always,
             Some(HandoverTrigger::Write { arrived_at, uncertainty }) => {
+                let Some(sample) = clock_samples.iter().find(|it| it.log == log) else {
+                    return Ok(Err(request_sample()));
+                };
+                let sample_age = sample.received_at.saturating_sub(arrived_at);
+                let earliest_time = Instant(sample.owner_time.saturating_sub(sample_age));
                 let age = sent_at.saturating_sub(arrived_at);
-                let now = cluster.node.runtime.now();
-                let time = Instant(now.0.saturating_sub(age));
-                let uncertainty = uncertainty.saturating_add(age / CLOCK_DRIFT_DIVISOR);
+                let time = Instant(runtime.now().0.saturating_sub(age));
+                // With `age`, a wait for the source's report would widen the tolerance.
+                let uncertainty = uncertainty.saturating_add(sample_age / CLOCK_DRIFT_DIVISOR);
                 HandoverCondition::SourceIdleSince {
                     time,
+                    earliest_time,
                     uncertainty,
                     arrived_at,
                     follows_source_end,
@@ -110,6 +120,7 @@ impl VolumeRequest for HandOverAttachment {
             Err(VolumeError::AttachmentEnded) => Ok(Err(Refusal::AttachmentEnded)),
             Err(VolumeError::HandoverDeferred) => Ok(Err(Refusal::HandoverDeferred)),
             Err(VolumeError::SourceContinued) => Ok(Err(Refusal::SourceContinued)),
+            Err(VolumeError::HandoverCallDelayed) => Ok(Err(request_sample())),
             Err(error) => Err(error.into()),
         }
     }

@@ -38,6 +38,8 @@ pub enum VolumeError {
         "a server of format version 4 has forwarded the handover, which needs the owner itself"
     )]
     HandoverTriggerMissing,
+    #[error("the source may have written while the call for the handover was in transit")]
+    HandoverCallDelayed,
     #[error(
         "saving the source's writes took so long that the call for the handover may be obsolete"
     )]

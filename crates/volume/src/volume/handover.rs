@@ -6,9 +6,10 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use snapdisk_format::export::EndpointId;
 use snapdisk_format::manifest::{Attachment, GatewayPosition, HandoverSource, Manifest};
-use snapdisk_format::{AttachmentId, ExportToken, Feature};
+use snapdisk_format::{AttachmentId, Epoch, ExportToken, Feature};
 use snapdisk_runtime::Instant;
 
 use super::attachment::update_latest_attachment;
@@ -19,8 +20,15 @@ use super::{GatewayEndpoint, Volume, VolumeError};
 /// outlives its caller, which may have withdrawn it meanwhile.
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A write of the source counts as later if it follows the waiting write by more than the uncertainty
-/// of their times, or by more than this.
+/// of that write's arrival, or by more than this.
 const MAX_ORDER_TOLERANCE: Duration = Duration::from_secs(1);
+
+/// The time since a gateway's last write in `epoch` or before it. Its transit only makes it too short.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GatewayWriteAge {
+    epoch: Epoch,
+    age: Duration,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum HandoverCondition {
@@ -29,6 +37,8 @@ pub enum HandoverCondition {
     SourceIdleSince {
         /// The arrival by the owner's clock, which is too late for a copy that was delayed in transit.
         time: Instant,
+        /// A lower bound for that arrival, which no delay makes too late.
+        earliest_time: Instant,
         /// The write may have arrived this much after `time`.
         uncertainty: Duration,
         /// The arrival by the gateway's clock, which is equal in all copies of a call.
@@ -63,17 +73,19 @@ impl HandoverCondition {
             {
                 Ok(())
             }
-            Self::SourceIdleSince { time, uncertainty, .. } => {
-                // A time from before this epoch includes a message's delay, or the time without an owner.
-                let tolerance = match state.has_applied_gateway_write() {
-                    true => uncertainty.min(MAX_ORDER_TOLERANCE),
-                    false => MAX_ORDER_TOLERANCE,
-                };
-                match state.get_last_gateway_write() > Some(time + tolerance) {
+            Self::SourceIdleSince { time, earliest_time, uncertainty, .. } => {
+                let tolerance = uncertainty.min(MAX_ORDER_TOLERANCE);
+                let has_written_since =
+                    |time| state.get_last_gateway_write() > Some(time + tolerance);
+                if !has_written_since(earliest_time) {
+                    Ok(())
+                } else if !has_written_since(time) {
+                    Err(VolumeError::HandoverCallDelayed)
+                } else if state.is_write_report_expected(now) {
                     // The source's own report can show that its last write was earlier.
-                    true if state.is_write_report_expected(now) => Err(VolumeError::ReplayPending),
-                    true => Err(VolumeError::SourceContinued),
-                    false => Ok(()),
+                    Err(VolumeError::ReplayPending)
+                } else {
+                    Err(VolumeError::SourceContinued)
                 }
             }
             Self::SoleIncomingGateway if state.is_detach_uncontended() => Ok(()),
@@ -188,6 +200,22 @@ impl Volume {
     pub fn get_gateway_idle_time(&self) -> Duration {
         let idle_start = self.0.state.read(State::get_gateway_idle_start);
         self.0.context.runtime.now() - idle_start
+    }
+
+    /// Returns the time since the last write of a gateway, if that is known. Call it after the release.
+    pub fn export_gateway_write_age(&self) -> Option<GatewayWriteAge> {
+        let get_time =
+            |state: &State| state.get_last_gateway_write().filter(|_| !state.is_replay_pending());
+        let age = self.0.context.runtime.now() - self.0.state.read(get_time)?;
+        Some(GatewayWriteAge { epoch: self.get_manifest().epoch, age })
+    }
+
+    /// Corrects the manifest's age, which omits the time without an owner.
+    pub fn import_gateway_write_age(&self, export: GatewayWriteAge, received_at: Instant) {
+        if export.epoch.0.checked_add(1) == Some(self.get_manifest().epoch.0) {
+            let time = Instant(received_at.0.saturating_sub(export.age));
+            self.0.state.update(|state| state.narrow_inherited_gateway_write(time));
+        }
     }
 
     /// Lets the next owner refuse a write that has waited in an incoming gateway since before this commit.

@@ -48,7 +48,7 @@ pub use self::attachment::{DetachKind, Displacement, GatewayEndpoint};
 pub use self::checkpoint::{ReleaseKind, UpdateKind};
 use self::commit_times::CommitTimes;
 pub use self::error::VolumeError;
-pub use self::handover::HandoverCondition;
+pub use self::handover::{GatewayWriteAge, HandoverCondition};
 pub(crate) use self::registry::VolumeRegistry;
 pub use self::replies::Reply;
 pub use self::session::{GatewayProgress, Session, SessionKind};

@@ -340,7 +340,12 @@ impl Session {
     /// Records the gateway's report that its clients have sent no write for `idle_time`.
     pub fn record_gateway_idle_time(&self, idle_time: Duration) {
         let time = Instant(self.volume.0.context.runtime.now().0.saturating_sub(idle_time));
-        self.update_as_gateway(|state| state.record_reported_gateway_write(time));
+        self.update_as_gateway(|state| {
+            // A replaced link's report can omit writes that the current link replays.
+            if self.check_validity(state).is_ok() {
+                state.record_reported_gateway_write(time);
+            }
+        });
     }
 
     /// Counts the flushes of the gateway's clients, instead of the gateway's own, which merge those.

@@ -11,7 +11,7 @@ use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::manifest::SectorSizeRecord::{Detected4096, Requested512, Requested4096};
 use snapdisk_nbd::{Client, ClientHandshake, ClientTransmission};
 use snapdisk_protocol::gateway::{
-    Call, EndpointId, Export, HandoverRequest, HandoverTrigger, Refusal,
+    Call, EndpointId, Export, HandoverRequest, HandoverTrigger, OwnerClockSample, Refusal,
 };
 use snapdisk_server::Server;
 use snapdisk_store::Operation;
@@ -210,7 +210,7 @@ async fn send_takeover(
 ) -> Option<Refusal> {
     let Export::Volume { volume, attachment } = state.export else { unreachable!() };
     let arrival = arrival_seconds.map(Duration::from_secs);
-    let call = Call::TakeOver(HandoverRequest {
+    let mut request = HandoverRequest {
         volume,
         source: state.handover_source.unwrap(),
         attachment,
@@ -220,8 +220,15 @@ async fn send_takeover(
             .map(|arrived_at| HandoverTrigger::Write { arrived_at, uncertainty: Duration::ZERO }),
         sent_at: arrival.unwrap_or_default() + Duration::from_secs(age_seconds),
         follows_source_end: false,
-    });
-    send_gateway_call::<Incarnation>(cluster, call).await.err()
+        clock_samples: Vec::new(),
+    };
+    let send_request = async |request| {
+        send_gateway_call::<Incarnation>(cluster, Call::TakeOver(request)).await.err()
+    };
+    let refusal = send_request(request.clone()).await;
+    let Some(Refusal::ClockSampleRequired { log, owner_time }) = refusal else { return refusal };
+    request.clock_samples.push(OwnerClockSample { log, owner_time, received_at: request.sent_at });
+    send_request(request).await
 }
 
 /// A copy that was sent at once and delayed in transit reports an age of 0.
@@ -672,30 +679,150 @@ async fn order_unread_write(
     }
 }
 
-/// The source saves the block of a write that has waited for 20 ms, and is then idle.
-async fn continue_source_at_once(cluster: &Cluster, is_partitioned: bool, is_moved: bool) {
-    let source = Host::attach_source(cluster).await;
-    let incoming = Host::attach_incoming(cluster, "incoming").await;
-    set_host_blocked(cluster, "incoming", is_partitioned);
-    let write = incoming.client.write(0, create_block(3));
-    cluster.sleep(0.02).await;
-    source.write_block(0, 2).await;
-    source.client.flush().await.unwrap();
-    if is_moved {
-        cluster.move_volume("v0", 0, 1).await;
-    }
-    cluster.sleep(3.0).await;
-    set_host_blocked(cluster, "incoming", false);
-    assert!(write.await.is_err(), "the waiting write has replaced a later one");
-    source.expect_block(0, 2).await;
-}
-
 #[test]
 fn waiting_write_does_not_replace_the_write_of_a_source_that_is_continued_at_once() {
     for is_partitioned in [false, true] {
         run_cluster(3, async |cluster| {
-            continue_source_at_once(cluster, is_partitioned, false).await
+            let source = Host::attach_source(cluster).await;
+            let incoming = Host::attach_incoming(cluster, "incoming").await;
+            set_host_blocked(cluster, "incoming", is_partitioned);
+            let write = incoming.client.write(0, create_block(3));
+            cluster.sleep(0.02).await;
+            source.write_block(0, 2).await;
+            source.client.flush().await.unwrap();
+            cluster.sleep(3.0).await;
+            set_host_blocked(cluster, "incoming", false);
+            assert!(write.await.is_err(), "the waiting write has replaced a later one");
+            source.expect_block(0, 2).await;
         });
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum SourceState {
+    Running,
+    Paused,
+    Detached,
+}
+
+/// The source saves a block 20 ms before or after a write of it starts to wait. Returns whether that
+/// write is applied after `change_owner`.
+async fn order_close_writes(
+    cluster: &Cluster,
+    is_continued: bool,
+    source_state: SourceState,
+    change_owner: impl AsyncFnOnce(),
+) -> bool {
+    let source = Host::attach_source(cluster).await;
+    let incoming = Host::attach_incoming(cluster, "incoming").await;
+    set_host_blocked(cluster, "incoming", true);
+    source.write_block(0, 4).await;
+    cluster.sleep(0.02).await;
+    let write = incoming.client.write(0, create_block(3));
+    cluster.sleep(0.02).await;
+    if is_continued {
+        source.write_block(0, 2).await;
+    }
+    source.client.flush().await.unwrap();
+    match source_state {
+        SourceState::Running => {}
+        SourceState::Paused => source.process.pause(),
+        SourceState::Detached => source.gateway.detach().await.unwrap(),
+    }
+    change_owner().await;
+    cluster.sleep(3.0).await;
+    set_host_blocked(cluster, "incoming", false);
+    let is_applied = write.await.is_ok();
+    if is_continued && !is_applied && source_state == SourceState::Running {
+        source.expect_block(0, 2).await;
+    }
+    is_applied
+}
+
+#[test]
+fn source_that_is_continued_at_once_keeps_its_write_across_a_move() {
+    for source_state in [SourceState::Running, SourceState::Paused, SourceState::Detached] {
+        for (is_continued, move_count) in [(true, 1), (true, 2), (false, 1), (false, 2)] {
+            run_cluster(3, async |cluster| {
+                let move_volume = async || {
+                    for index in 0..move_count {
+                        cluster.move_volume("v0", index, index + 1).await;
+                    }
+                };
+                let is_applied =
+                    order_close_writes(cluster, is_continued, source_state, move_volume).await;
+                assert_eq!(is_applied, !is_continued, "{source_state:?}, {move_count} moves");
+            });
+        }
+    }
+}
+
+#[test]
+fn source_that_is_continued_at_once_keeps_its_write_across_a_failover() {
+    use SourceState::*;
+    // Nothing measures the time for which a detached volume had no owner.
+    for (source_state, is_continued) in [(Running, true), (Running, false), (Detached, true)] {
+        run_cluster(3, async |cluster| {
+            let kill_owner = async || cluster.kill_node(0);
+            let is_applied =
+                order_close_writes(cluster, is_continued, source_state, kill_owner).await;
+            assert_eq!(is_applied, !is_continued, "{source_state:?}");
+        });
+    }
+}
+
+/// A slow path makes the source's first report to the next owner 0.3 s too late.
+#[test]
+fn delayed_report_of_the_source_does_not_refuse_the_handover() {
+    run_cluster(3, async |cluster| {
+        let source = Host::attach_source(cluster).await;
+        let incoming = Host::attach_incoming(cluster, "incoming").await;
+        set_host_blocked(cluster, "incoming", true);
+        source.write_block(0, 2).await;
+        cluster.sleep(0.02).await;
+        let write = incoming.client.write(0, create_block(3));
+        let link_count = source.gateway.get_statistics().link_count;
+        cluster.kill_node(0);
+        while source.gateway.get_statistics().link_count == link_count {
+            cluster.runtime.sleep(Duration::from_micros(20)).await;
+        }
+        set_host_blocked(cluster, "source", true);
+        cluster.sleep(0.3).await;
+        set_host_blocked(cluster, "source", false);
+        set_host_blocked(cluster, "incoming", false);
+        write.await.unwrap();
+    });
+}
+
+/// A partition begins at each step of the call, so the network holds it while the source continues.
+#[test]
+fn call_that_a_partition_delays_does_not_displace_a_continued_source() {
+    for is_forwarded in [false, true] {
+        for step in 0..40 {
+            run_cluster(3, async |cluster| {
+                let source = Host::attach_source(cluster).await;
+                let incoming = Host::attach_incoming(cluster, "incoming").await;
+                let (network, owner) = (&cluster.network, &cluster.nodes[0].name);
+                let set_partition = |is_blocked| {
+                    set_host_blocked(cluster, "incoming", is_blocked);
+                    for node in &cluster.nodes[1..] {
+                        network.set_route_blocked(&node.name, owner, is_blocked && is_forwarded);
+                    }
+                };
+                network.set_route_blocked("incoming", owner, is_forwarded);
+                let write = incoming.client.write(0, create_block(3));
+                // The gateway calls a second server after 0.5 s.
+                let start = if is_forwarded { 0.5 } else { 0.0 };
+                cluster.sleep(start + f64::from(step) * 100e-6).await;
+                set_partition(true);
+                cluster.sleep(0.05).await;
+                source.write_block(0, 2).await;
+                cluster.sleep(1.5).await;
+                set_partition(false);
+                assert!(write.await.is_err(), "step {step}: the write has replaced a later one");
+                source.expect_block(0, 2).await;
+            });
+        }
     }
 }
 
@@ -720,10 +847,22 @@ fn old_forwarder_does_not_fail_the_handover_after_a_refusal() {
 mod known_issues {
     use super::*;
 
-    /// The next owner knows the time of the source's write only to within the tolerance of 1 s.
+    /// A paused gateway has the same observations for both orders of the two writes.
     #[test]
-    #[should_panic(expected = "the waiting write has replaced a later one")]
-    fn source_that_is_continued_at_once_keeps_its_write_across_a_move() {
-        run_cluster(3, async |cluster| continue_source_at_once(cluster, true, true).await);
+    #[should_panic(expected = "the unread write has replaced a later one")]
+    fn source_that_is_continued_at_once_keeps_its_write_beside_a_paused_gateway() {
+        run_cluster(3, async |cluster| {
+            let source = Host::attach_source(cluster).await;
+            let incoming = Host::attach_incoming(cluster, "incoming").await;
+            cluster.sleep(2.0).await;
+            incoming.process.pause();
+            let write = incoming.client.write(0, create_block(3));
+            cluster.sleep(0.2).await;
+            source.write_block(0, 2).await;
+            source.client.flush().await.unwrap();
+            incoming.process.resume();
+            assert!(write.await.is_err(), "the unread write has replaced a later one");
+            source.expect_block(0, 2).await;
+        });
     }
 }

@@ -254,6 +254,7 @@ impl Round<'_> {
             trigger: None,
             sent_at: Duration::ZERO,
             follows_source_end: false,
+            clock_samples: Vec::new(),
         });
         let network = self.cluster.network.get_host_network(&incoming.host);
         let exchange = async {

@@ -12,6 +12,8 @@ use crate::volume::error::VolumeError;
 
 /// Covers a gateway's search for a new owner, and its discovery of new servers.
 const WRITE_REPORT_TIMEOUT: Duration = Duration::from_secs(30);
+/// Each report is late by its transit time, and a link's first one meets a busy new owner.
+const EXPECTED_WRITE_REPORT_COUNT: u32 = 3;
 /// After a clean detach, other clients wait this long for a connected incoming gateway to take over.
 const HANDOVER_RESERVATION: Duration = Duration::from_secs(3);
 
@@ -45,8 +47,8 @@ pub(super) struct Users {
     last_gateway_write: Option<Instant>,
     /// An upper bound for the last write of a gateway before this epoch or its replay.
     inherited_gateway_write: Option<Instant>,
-    /// `inherited_gateway_write` is the gateway's own report, and not the manifest's.
-    is_gateway_write_reported: bool,
+    /// The gateway's reports of that time, except those during its replay.
+    write_report_count: u32,
     /// The last incoming gateway that was refused because of a later write, and the latest
     /// `arrived_at` of its refused calls.
     refused_incoming: Option<(AttachmentId, Duration)>,
@@ -186,11 +188,6 @@ impl State {
         self.users.last_gateway_write.or(self.users.inherited_gateway_write)
     }
 
-    /// Reports whether [`Self::get_last_gateway_write`] is a reading of this owner's own clock.
-    pub fn has_applied_gateway_write(&self) -> bool {
-        self.users.last_gateway_write.is_some()
-    }
-
     /// Returns the time since which this owner has itself seen no write of a gateway.
     pub fn get_gateway_idle_start(&self) -> Instant {
         let Users { last_gateway_write, inherited_gateway_write, epoch_start, .. } = self.users;
@@ -203,17 +200,28 @@ impl State {
         }
     }
 
-    /// A gateway's own report is more exact than the manifest's, which omits the time without an owner.
+    /// `time` is an upper bound for the writes that the gateway has received before its report.
     pub fn record_reported_gateway_write(&mut self, time: Instant) {
-        self.users.inherited_gateway_write = Some(time);
-        self.users.is_gateway_write_reported = true;
+        if self.is_replay_pending {
+            // A new link can replay later writes than the previous one.
+            self.users.inherited_gateway_write = Some(time);
+        } else {
+            self.narrow_inherited_gateway_write(time);
+            self.users.write_report_count = self.users.write_report_count.saturating_add(1);
+        }
     }
 
-    /// Reports whether only the manifest has the time of the last write, and its gateway may yet report it.
+    /// `time` is an upper bound for all writes before this epoch, and for those of its replay.
+    pub fn narrow_inherited_gateway_write(&mut self, time: Instant) {
+        let bound = self.users.inherited_gateway_write.get_or_insert(time);
+        *bound = time.min(*bound);
+    }
+
+    /// Reports whether a further report of the gateway may lower [`Self::get_last_gateway_write`].
     pub fn is_write_report_expected(&self, now: Instant) -> bool {
         self.manifest.attachment.is_some()
-            && !self.has_applied_gateway_write()
-            && !self.users.is_gateway_write_reported
+            && self.users.last_gateway_write.is_none()
+            && self.users.write_report_count < EXPECTED_WRITE_REPORT_COUNT
             && now < self.users.epoch_start + WRITE_REPORT_TIMEOUT
     }
 
