@@ -16,6 +16,8 @@ The verdicts are from the source of Linux 6.1: `block/blk-mq-tag.c`, `block/blk-
 **Rule.** A device with many used tags counts as free of writes if that count is 0, it has no scheduler, and `inflight` has no write afterwards. A waiter counts from before its sleep until it runs again, and a write
 never completes before the handover. So a sample misses a write only while its thread runs between two of those steps, and a device needs four samples in a row. Without the file or its line, the threshold applies as before.
 
+An unreadable `inflight`, as at the limit of descriptors, had counted as no write. A model found that by reading. It now counts as a possible one, which has no test.
+
 **Open.** The count does not tell reads from writes, and User-mode Linux or a kernel in lockdown has no such file. `reads_that_use_all_tags_and_complete_do_not_prevent_the_handover` is still expected to fail.
 
 **Tests.** `reads_that_use_all_tags_without_waiting_do_not_prevent_the_handover_with_debugfs`, on Linux 6.12. `write_behind_many_slow_reads_does_not_replace_a_later_write_of_the_source` fails with the withdrawn rule, and also runs with debugfs.

@@ -46,12 +46,12 @@ impl<F: Fn() -> bool> IdleMonitor<F> {
 }
 
 /// Reports whether the driver has sent a write or a discard that is unanswered, or may hold one that
-/// waits for a tag. An unreadable `inflight` counts as zero.
+/// waits for a tag. It is also true if `inflight` is unreadable.
 ///
 /// It must not run on the thread that serves the device: a change of a queue attribute holds the lock
 /// of all attributes while it waits for the device's requests.
 fn may_have_pending_write(path: DevicePath) -> bool {
-    let [read_count, write_count] = read_counters(path, "inflight")[..] else { return false };
+    let [read_count, write_count] = read_counters(path, "inflight")[..] else { return true };
     // The kernel wakes the waiters in batches, so one free tag proves nothing.
     let are_tags_used =
         || read_counters(path, "queue/nr_requests").first() <= Some(&(2 * read_count));
