@@ -84,3 +84,38 @@ Seed 35 has a commit of 42.6 s, outside CI's 16 seeds. Any change of timing can 
 
 **A read can starve too.** In seed 13 of that tree, with either new rule, a read from just before the outage had no answer after 120 s. Its volume committed again within a second of the outage's end, but completed few reads.
 Two attempts to rebalance it timed out after 30 s, and the third moved it 86 s after the outage. No store request or fetch was older than 3 s at the timeout. Where that read waited was not found, and none of the 48 later seeds shows it.
+
+## Why single requests took so long
+
+A trace of each store request and of each client's operation, in the seeds 35 to 39, explained both. Backoffs, timeouts and the order of the queues were the guesses, and none was the cause.
+
+**The scenario.** Its rolling restart overlaps, so all eight servers are down at once for several seconds. In the traced seeds, the first one to return acquired nearly all 64 volumes, and its log's shard carried all commits.
+
+**The commit** of 42.7 s ended 0.9 s after the outage. It had been due 12 s *before* the outage, in the restart. After the restart, the backlog of reads filled the shard's queue, and the log's large entries got about a sixth
+of the bandwidth, were hedged, and timed out. Reads yielded to a queue only within 60 s of an outage, and otherwise only once 30% of all attempts were slow, to which the few entries hardly contribute.
+The commits that the outage so inherited also explain the medians of 10 s.
+
+**The read** was no rare event. In each of those seeds, reads from the outage's start waited for 100 to 110 s, until the load had ended. Each delayed request lowered the limit of reads by 0.5, and the log alone sends 88 a second.
+So each short queue cut the limit to its floor, from which it took 5 s to recover. The reads got about 100 GETs a second of the 300 that the shard could serve, and the clients sent 190.
+
+| Seeds 35 to 39 | Median commit, s | Longest commit, s | Longest read, s |
+|---|---|---|---|
+| Before | 7.1 to 10.4 | 42.7 | 100 to 110 |
+| A: a slow entry beside a queue of reads caps the reads at their usual minimum for 2 s | 7.5 to 8.6 | 32.9 | 108 to 115 |
+| B: a queue halves the limit of reads, once in a round trip | 7.8 to 10.4 | 42.7 | 78 to 96 |
+| A and B | 7.5 to 8.2 | 33.8 | 90 to 99 |
+| **A, and B with a factor of 0.7** | 7.6 to 8.6 | 32.6 | 84 to 96 |
+| The same, with twice the growth | 7.7 to 8.8 | 32.6 | 80 to 91 |
+| A slow entry starts a recovery, as an outage does; only other priorities' attempts count once in a round trip | 6.8 to 7.4 | 32.7 | 114 to 118 |
+
+Faster growth raised the median commit after the recovery from about 80 to 95 ms. The last row would also cut the reads to half a request on a store that merely becomes slower.
+Serving the oldest read's next GET first was rejected by estimate: a volume's 64 pending reads need the same GETs in any order.
+
+**Result.** The seeds 0 to 15 have medians of 4.3 to 8.6 s, commits of at most 33.4 s, and longest reads of 58 to 102 s.
+
+**Tests.** `backlog_of_reads_yields_to_a_backlog_of_commits_without_an_outage` takes 6.5 s, and 9.2 s without the fixes. `reads_use_the_spare_bandwidth_beside_frequent_commits_after_an_outage` has 270 reads a second, and 89 without them.
+
+**Cost.** While the reads catch up, the median commit takes about 80 ms instead of 65. Neither rule acts without a standing queue at the shard. Nothing was measured on real processes.
+
+**Still open.** The reads now fill that one shard, which serves little more than they demand. The volumes do not leave, since their moves time out after 30 s, probably behind checkpoints of the lowest priority.
+`reads_end_soon_after_an_outage_of_saturated_shards` is expected to fail.

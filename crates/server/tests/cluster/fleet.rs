@@ -91,6 +91,7 @@ struct Outcome {
     latencies: Latencies,
     /// The longest commit, less the duration of a [`SetOutage`] of its volume.
     max_stall_ms: f64,
+    max_read_ms: f64,
     /// The time from the start of the event until no commit takes over a second.
     settled_seconds: u64,
     fenced_count: u64,
@@ -99,8 +100,13 @@ struct Outcome {
 
 /// The latencies of commits, by the Unix second of their completion.
 type Timeline = BTreeMap<u64, Latencies>;
-/// The longest commit of one volume in each Unix second, in milliseconds.
-type LatencyMaxima = Vec<(u64, f64)>;
+
+/// The longest operations of one volume in each Unix second, in milliseconds.
+#[derive(Default)]
+struct LatencyMaxima {
+    commits: Vec<(u64, f64)>,
+    reads: Vec<(u64, f64)>,
+}
 
 struct EventRecord {
     /// In Unix seconds.
@@ -174,6 +180,7 @@ impl Fleet {
                     record,
                     &timeline,
                     get_max_stall_ms(record, &records, &maxima),
+                    get_max_read_ms(record, &maxima),
                 )
             });
             check(&outcomes.collect::<Vec<_>>());
@@ -371,14 +378,17 @@ async fn run_load(
     target: Arc<Target>,
     timeline: Arc<Mutex<Timeline>>,
 ) -> LatencyMaxima {
-    let (recorder, mut maxima) = (Recorder::new(&runtime), Vec::new());
+    let (recorder, mut maxima) = (Recorder::new(&runtime), LatencyMaxima::default());
     let mut run = pin!(load.run(&target, &recorder));
     loop {
         let result = runtime.timeout(Duration::from_secs(1), &mut run).await;
-        let metric = recorder.clone().into_measurements().metrics.remove("commit");
-        for (second, sample) in metric.into_iter().flat_map(|metric| metric.timeline) {
-            maxima.push((second, sample.get_percentile_ms(100.0)));
+        let mut metrics = recorder.clone().into_measurements().metrics;
+        for (second, sample) in metrics.remove("commit").into_iter().flat_map(|it| it.timeline) {
+            maxima.commits.push((second, sample.get_percentile_ms(100.0)));
             timeline.lock().entry(second).or_default().merge(&sample);
+        }
+        for (second, sample) in metrics.remove("read").into_iter().flat_map(|it| it.timeline) {
+            maxima.reads.push((second, sample.get_percentile_ms(100.0)));
         }
         if let Ok(result) = result {
             result.unwrap();
@@ -396,7 +406,7 @@ fn get_max_stall_ms(
     let outage_ms = (period.end - period.start).as_secs_f64() * 1000.0;
     let mut max_stall_ms = 0.0_f64;
     for (index, volume_maxima) in maxima.iter().enumerate() {
-        for &(second, latency_ms) in volume_maxima {
+        for &(second, latency_ms) in &volume_maxima.commits {
             let is_in_outage =
                 |it: &EventRecord| it.set_outage.contains_commit(index, second, latency_ms);
             if is_in_outage(record) {
@@ -409,11 +419,17 @@ fn get_max_stall_ms(
     max_stall_ms
 }
 
+fn get_max_read_ms(record: &EventRecord, maxima: &[LatencyMaxima]) -> f64 {
+    let reads = maxima.iter().flat_map(|it| &it.reads);
+    reads.filter(|(second, _)| record.window.contains(second)).map(|it| it.1).fold(0.0, f64::max)
+}
+
 fn measure_outcome(
     event: Event,
     record: &EventRecord,
     timeline: &Timeline,
     max_stall_ms: f64,
+    max_read_ms: f64,
 ) -> Outcome {
     let EventRecord { ref window, fenced_count, ref set_outage } = *record;
     let mut latencies = Latencies::default();
@@ -432,7 +448,7 @@ fn measure_outcome(
         set_outage.volume_indexes.len()
     );
     let has_set_outage = !set_outage.volume_indexes.is_empty();
-    Outcome { latencies, max_stall_ms, settled_seconds, fenced_count, has_set_outage }
+    Outcome { latencies, max_stall_ms, max_read_ms, settled_seconds, fenced_count, has_set_outage }
 }
 
 fn count_requests(cluster: &Cluster) -> u64 {

@@ -14,6 +14,8 @@ const SAMPLE_WEIGHT: f64 = 1.0 / 16.0;
 const RECOVERY_DURATION: Duration = Duration::from_secs(60);
 /// A recovery counts as saturated for this long after a request has passed a queue.
 const SATURATION_DURATION: Duration = Duration::from_secs(5);
+/// Commits count as behind reads for this long after a slow one has shared a queue with reads.
+const SLOW_COMMIT_DURATION: Duration = Duration::from_secs(2);
 /// The latency of a larger request depends mostly on its own size.
 const MAX_SAMPLE_BYTES: u64 = 64 << 10;
 
@@ -28,6 +30,7 @@ pub(super) struct CongestionMonitor {
     renewals: QueueingDetector,
     recovery_end: Instant,
     saturation_end: Instant,
+    slow_commit_end: Instant,
 }
 
 impl CongestionMonitor {
@@ -51,10 +54,19 @@ impl CongestionMonitor {
         now < self.saturation_end
     }
 
+    /// Returns whether reads delay log entries, with or without an earlier outage. Those entries are
+    /// too few to raise `failure_share`.
+    pub fn are_commits_behind_reads(&self, now: Instant) -> bool {
+        now < self.slow_commit_end
+    }
+
     /// Returns whether `attempt` has waited behind the backlog of an outage.
     pub fn record_attempt(&mut self, now: Instant, attempt: &Attempt<'_>) -> bool {
         add_sample(&mut self.failure_share, attempt.is_failed_or_slow());
         add_sample(&mut self.throttled_share, attempt.failure == Some(&RequestError::Throttled));
+        if attempt.priority == Priority::Commit && attempt.is_slow && self.reads.has_queue() {
+            self.slow_commit_end = now + SLOW_COMMIT_DURATION;
+        }
         let detector = match (attempt.operation, attempt.priority) {
             _ if attempt.failure.is_some() || attempt.size_bytes > MAX_SAMPLE_BYTES => {
                 return false;

@@ -41,6 +41,8 @@ const LIMIT_STEP: f64 = 0.5;
 const THROTTLED_COMMIT_STEP: f64 = 2.0 * LIMIT_STEP;
 /// Replaces `LIMIT_STEP` for increases after a backlog has formed a queue.
 const SATURATED_GROWTH_STEP: f64 = 0.05;
+/// Multiplies the limit of clients' reads in each round trip in which a backlog forms a queue.
+const QUEUED_READ_FACTOR: f64 = 0.7;
 /// The limit of clients' reads, and of each lower priority, after an outage of a log's shard.
 const SLOW_START_LIMIT: f64 = 2.0;
 
@@ -228,6 +230,8 @@ impl ShardScheduler {
                 let max_limit =
                     if is_log_write && yields_to_commits { SLOW_START_LIMIT } else { range.min };
                 queue.cap_limit(range.min.min(max_limit));
+            } else if queue_priority == Priority::ClientRead && is_queued {
+                queue.scale_limit(QUEUED_READ_FACTOR, range.overload_min, now, attempt.duration);
             } else if yields_to_commits && is_queued {
                 queue.lower_limit(LIMIT_STEP, range.overload_min);
             } else if is_congested && attempt.is_failed_or_slow() && queue_priority >= priority {
@@ -236,6 +240,9 @@ impl ShardScheduler {
             } else if is_own_success && !is_congested {
                 let is_saturated = yields_to_commits && monitor.is_recovery_saturated(now);
                 queue.raise_limit(if is_saturated { SATURATED_GROWTH_STEP } else { LIMIT_STEP });
+            }
+            if queue_priority == Priority::ClientRead && monitor.are_commits_behind_reads(now) {
+                queue.cap_limit(range.min);
             }
             // On a store that stays slow, no increase would restore the usual minimum.
             let has_overload_ended = !is_overloaded && !monitor.is_recovery_saturated(now);

@@ -17,6 +17,8 @@ pub(super) struct RequestQueue {
     limit: f64,
     next_send_time: Instant,
     max_limit: f64,
+    /// The time of the last decrease by [`Self::scale_limit`].
+    scaled_at: Instant,
     admitted_count: usize,
     /// Bounded by the callers, each of which has one entry.
     waiters: BTreeMap<Ticket, oneshot::Sender<()>>,
@@ -29,6 +31,7 @@ impl RequestQueue {
             limit: max_limit,
             next_send_time: Instant::default(),
             max_limit,
+            scaled_at: Instant::default(),
             admitted_count: 0,
             waiters: BTreeMap::new(),
             next_ticket: 0,
@@ -90,9 +93,22 @@ impl RequestQueue {
 
     /// Leaves a limit unchanged that is already below `min_limit`.
     pub fn lower_limit(&mut self, step: f64, min_limit: f64) {
-        // The part of the limit that is not in use has no effect on the shard.
-        let used_limit = self.limit.min(self.admitted_count as f64);
+        let used_limit = self.get_used_limit();
         self.limit = (used_limit - step * used_limit.min(1.0)).max(self.limit.min(min_limit));
+    }
+
+    /// Like [`Self::lower_limit`], but only once in a round trip: it ignores an attempt whose
+    /// `duration` began before the last decrease, and so cannot show its effect.
+    pub fn scale_limit(&mut self, factor: f64, min_limit: f64, now: Instant, duration: Duration) {
+        if now - self.scaled_at >= duration {
+            self.limit = (self.get_used_limit() * factor).max(self.limit.min(min_limit));
+            self.scaled_at = now;
+        }
+    }
+
+    /// The part of the limit that is not in use has no effect on the shard.
+    fn get_used_limit(&self) -> f64 {
+        self.limit.min(self.admitted_count as f64)
     }
 
     pub fn cap_limit(&mut self, max_limit: f64) {

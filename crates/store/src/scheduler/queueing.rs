@@ -45,7 +45,18 @@ struct DelayedRun {
     is_persistent: bool,
 }
 
+impl DelayedRun {
+    fn is_queue(&self) -> bool {
+        self.count >= MIN_DELAYED_COUNT && self.is_persistent
+    }
+}
+
 impl QueueingDetector {
+    /// Returns whether the last requests have waited in a queue.
+    pub fn has_queue(&self) -> bool {
+        self.delayed_run.as_ref().is_some_and(DelayedRun::is_queue)
+    }
+
     /// Forgets all lasting delays.
     pub fn reset_base_latency(&mut self) {
         (self.base_latency, self.delayed_run) = (self.lowest_base_latency, None);
@@ -76,7 +87,7 @@ impl QueueingDetector {
         (run.count, run.total_delay) = (run.count + 1, run.total_delay + (latency - base_latency));
         run.is_persistent |= now - run.start >= latency;
         let lasting_duration = run.total_delay / run.count * LASTING_DELAY_FACTOR;
-        if run.count < MIN_DELAYED_COUNT || !run.is_persistent {
+        if !run.is_queue() {
             Delay::None
         } else if now - run.start <= lasting_duration || run.count < 2 * MIN_DELAYED_COUNT {
             Delay::Queue

@@ -7,6 +7,7 @@ use futures::future::{join, join_all};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_format::keys::get_log_entry_key;
 use snapdisk_format::{EntryNumber, LogId};
+use snapdisk_runtime::{Runtime, Task};
 use snapdisk_store::{Operation, Priority, Store, StoreConfig};
 
 use crate::LATENCY;
@@ -146,10 +147,7 @@ fn short_stalls_after_an_outage_do_not_limit_reads() {
 /// The readers write no log to this shard, so only the latency of their reads shows its queue.
 #[test]
 fn backlog_of_other_servers_reads_yields_to_commits_after_an_outage() {
-    let config = FaultConfig {
-        max_bytes_per_second: 1_000_000.try_into().ok(),
-        ..FaultConfig::with_latency(LATENCY)
-    };
+    let config = create_limited_config(1_000_000);
     run_with_faults(1, config.clone(), async |Fixture { runtime, faults, counters, store }| {
         let body = Bytes::from(vec![1; 4096]);
         store.create_immutable(&get_entry_key(1, 0), body.clone()).await.unwrap();
@@ -187,5 +185,65 @@ fn backlog_of_other_servers_reads_yields_to_commits_after_an_outage() {
         println!("longest commit {max_latency:?}, {read_rate:.0} bytes a second read");
         assert!(max_latency < SECOND * 4 / 10, "{max_latency:?}");
         assert!(read_rate > 450_000.0, "the reads have left the shard idle: {read_rate}");
+    });
+}
+
+fn create_limited_config(bytes_per_second: u64) -> FaultConfig {
+    FaultConfig {
+        max_bytes_per_second: bytes_per_second.try_into().ok(),
+        ..FaultConfig::with_latency(LATENCY)
+    }
+}
+
+/// Lets `store` measure the idle shard, and then keeps 256 reads of 2 KiB pending.
+async fn start_read_backlog(runtime: &Runtime, store: &Store) -> Task<()> {
+    let (store, key) = (store.clone(), get_entry_key(1, 0));
+    store.create_immutable(&key, Bytes::from(vec![1; 2048])).await.unwrap();
+    for _ in 0..32 {
+        store.get_range(&key, 0..2048).await.unwrap();
+    }
+    runtime.spawn(async move {
+        let read_blocks = async |_| loop {
+            store.get_range(&key, 0..2048).await.unwrap();
+        };
+        join_all((0..256).map(read_blocks)).await;
+    })
+}
+
+/// Such backlogs follow a restart or a takeover. The entries alone would take 4 s.
+#[test]
+fn backlog_of_reads_yields_to_a_backlog_of_commits_without_an_outage() {
+    let config = create_limited_config(3_200_000);
+    run_with_faults(1, config, async |Fixture { runtime, store, .. }| {
+        let _reads = start_read_backlog(&runtime, &store).await;
+        runtime.sleep(2 * SECOND).await;
+        let (start, body) = (runtime.now(), Bytes::from(vec![1; 200 << 10]));
+        for round in 0..10 {
+            let keys = [0, 1, 2, 3, 4, 5].map(|index| get_entry_key(2, round * 6 + index));
+            let puts = keys.iter().map(|key| store.create_immutable(key, body.clone()));
+            join_all(puts).await.into_iter().for_each(Result::unwrap);
+        }
+        let duration = runtime.now() - start;
+        assert!(duration < SECOND * 15 / 2, "the commits took {duration:?}");
+    });
+}
+
+#[test]
+fn reads_use_the_spare_bandwidth_beside_frequent_commits_after_an_outage() {
+    let config = create_limited_config(1_600_000);
+    run_with_faults(1, config.clone(), async |Fixture { runtime, faults, counters, store }| {
+        let _reads = start_read_backlog(&runtime, &store).await;
+        faults.set_config(FaultConfig { is_unavailable: true, ..config.clone() });
+        runtime.sleep(10 * SECOND).await;
+        faults.set_config(config.clone());
+        let earlier_count = counters.get_counts(Operation::Get).request_count;
+        let commit = async |number: u64| {
+            runtime.sleep(SECOND / 80 * number as u32).await;
+            let (key, body) = (get_entry_key(2, number), Bytes::from(vec![1; 4096]));
+            store.create_immutable(&key, body).await.unwrap();
+        };
+        join_all((0..80 * 30).map(commit)).await;
+        let rate = (counters.get_counts(Operation::Get).request_count - earlier_count) / 30;
+        assert!(rate > 200, "{rate} reads a second");
     });
 }

@@ -59,6 +59,21 @@ fn no_commit_starves_on_shards_that_an_outage_has_saturated() {
     }
 }
 
+/// After the restart, one server has nearly all volumes. About one seed of 16 is within the limit.
+#[test]
+#[should_panic(expected = "a read outlasted the outage of 30 s by over 30 s")]
+fn reads_end_soon_after_an_outage_of_saturated_shards() {
+    for seed in 0..4 {
+        create_saturated_fleet().run_seeded_events(seed, &SATURATION_EVENTS, |outcomes| {
+            let max_ms = outcomes[2].max_read_ms.max(outcomes[3].max_read_ms);
+            assert!(
+                max_ms <= 60_000.0,
+                "a read outlasted the outage of 30 s by over 30 s: {max_ms} ms in seed {seed}"
+            );
+        });
+    }
+}
+
 /// The large fleet's load on each server and shard. All successors read the lost logs at once.
 #[test]
 #[should_panic(expected = "LoseNeighbours(12) stalled a commit")]
