@@ -5,12 +5,14 @@
 //! The exceptions are the waits that `docs/nbd.md` states: a gateway's for the close of a silent
 //! connection, and a server's for the older requests of another connection. Both are measured.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use snapdisk_workload::BLOCK_BYTES;
 
 use super::Workload;
 use super::operations::MAX_QUEUE_DEPTH;
+use crate::cluster::Node;
 
 /// With the smallest buffers, a request waits for those of all other connections, one at a time.
 const MAX_ROUND_TRIP_COUNT: u32 = 100;
@@ -30,15 +32,24 @@ pub(super) const ORDER_WAIT_EVENT: &str = "write_waited_for_older_requests";
 /// A checkpoint stores a segment, the manifest and its version record in sequence.
 const CHECKPOINT_ROUND_TRIP_COUNT: u32 = 3;
 
+/// The documented wait that can delay a request.
+#[derive(Clone, Copy)]
+pub(super) enum AllowedWait<'a> {
+    /// For a client of the gateway on this host.
+    Close { gateway_host: &'a str },
+    /// For a plain connection's modification, and for its requests that are queued behind one.
+    OlderRequests { volume_name: &'a str },
+}
+
 impl Workload {
     pub(super) async fn limit_latency<T>(
         &self,
         reply: impl Future<Output = T>,
-        gateway_host: Option<&str>,
+        allowed_wait: Option<AllowedWait<'_>>,
         queued_count: usize,
     ) -> T {
         match self.config.is_fault_free {
-            true => self.check_client_latency(reply, gateway_host, queued_count).await,
+            true => self.check_client_latency(reply, allowed_wait, queued_count).await,
             false => reply.await,
         }
     }
@@ -50,20 +61,29 @@ impl Workload {
     async fn check_client_latency<T>(
         &self,
         reply: impl Future<Output = T>,
-        gateway_host: Option<&str>,
+        allowed_wait: Option<AllowedWait<'_>>,
         queued_count: usize,
     ) -> T {
         let count_moves = || self.cluster.simulation.get_event_count("volume_moved") as u32;
         let (sent_at, initial_move_count) = (self.runtime.now(), count_moves());
+        let find_owner = || match allowed_wait {
+            Some(AllowedWait::OlderRequests { volume_name }) => {
+                self.cluster.find_owner(volume_name)
+            }
+            _ => None,
+        };
+        let initial_owner = find_owner();
         let output = reply.await;
         let latency = self.runtime.now() - sent_at;
         // A request starts again on each new owner, which has a cold cache.
         let mut limit = self.compute_latency_limit(1 + count_moves() - initial_move_count);
         if latency > limit {
             limit += self.compute_queue_time(queued_count);
-            limit += match gateway_host {
-                Some(host) => self.measure_close_waits(host, latency),
-                None => self.measure_order_waits(latency),
+            limit += match allowed_wait {
+                Some(AllowedWait::Close { gateway_host }) => {
+                    self.measure_close_waits(gateway_host, latency)
+                }
+                _ => self.measure_order_waits([initial_owner, find_owner()], latency),
             };
         }
         assert!(
@@ -80,9 +100,9 @@ impl Workload {
             .min(GATEWAY_CLOSE_DELAY * MAX_CLOSE_WAIT_COUNT)
     }
 
-    /// Returns the longest part of the last `duration` in which one server's writes waited for older requests.
-    fn measure_order_waits(&self, duration: Duration) -> Duration {
-        let waits = self.cluster.nodes.iter().map(|node| {
+    /// Returns the longest part of the last `duration` in which the writes on one of `owners` waited for older requests.
+    fn measure_order_waits(&self, owners: [Option<Arc<Node>>; 2], duration: Duration) -> Duration {
+        let waits = owners.iter().flatten().map(|node| {
             let starts = self.cluster.simulation.list_event_times(ORDER_WAIT_EVENT, &node.name);
             self.measure_waits(starts, ORDER_POLL_INTERVAL, duration)
         });

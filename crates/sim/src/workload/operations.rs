@@ -9,6 +9,7 @@ use snapdisk_nbd::{ClientError, ErrorCode};
 use snapdisk_runtime::Instant;
 use snapdisk_workload::{BLOCK_BYTES, CheckedClient, OperationError, PendingOperation};
 
+use super::latency::AllowedWait;
 use super::model::VolumeModel;
 use super::{Stage, Workload};
 
@@ -135,7 +136,12 @@ impl Workload {
                     let reply = self.send_request(client, request);
                     let queued_count = Arc::strong_count(&load.volume.pending_requests) - 1;
                     let pending_request = load.volume.pending_requests.clone();
-                    let reply = self.await_client_reply(reply, load.request_timeout, load.gateway_host, queued_count);
+                    let has_modification = unanswered.iter().any(|(_, it)| it.operation.is_modification());
+                    let allowed_wait = match load.gateway_host {
+                        Some(gateway_host) => Some(AllowedWait::Close { gateway_host }),
+                        None => has_modification.then_some(AllowedWait::OlderRequests { volume_name: &load.volume.name }),
+                    };
+                    let reply = self.await_client_reply(reply, load.request_timeout, allowed_wait, queued_count);
                     let is_refusable = is_plain && request.operation.is_modification();
                     replies.push(async move {
                         let _pending_request = pending_request;
@@ -169,13 +175,13 @@ impl Workload {
         &self,
         reply: PendingOperation,
         timeout: Duration,
-        gateway_host: Option<&str>,
+        allowed_wait: Option<AllowedWait<'_>>,
         queued_count: usize,
     ) -> impl Future<Output = Result<(), Failure>> {
         let stage = self.get_stage();
         async move {
             match self
-                .limit_latency(self.runtime.timeout(timeout, reply), gateway_host, queued_count)
+                .limit_latency(self.runtime.timeout(timeout, reply), allowed_wait, queued_count)
                 .await
             {
                 Ok(Ok(())) => {

@@ -372,6 +372,9 @@ impl Session {
         self.volume.0.state.update(|state| {
             if self.kind.is_gateway() && self.check_validity(state).is_ok() {
                 state.finish_replay();
+                if state.get_unfenced_log().is_some() {
+                    self.volume.0.context.runtime.mark_coverage("gateway_left_unfenced_owner");
+                }
                 // Unlike `Open`, this proves that the gateway has left every earlier owner.
                 state.release_inherited_mark();
             }
