@@ -11,6 +11,7 @@ use rustix::process::{Resource, Rlimit, setrlimit};
 use snapdisk_sim::config::ScenarioConfig;
 use snapdisk_sim::runner::batch::{self, Batch, COUNTER_PREFIX, FAILURE_PREFIX};
 use snapdisk_sim::runner::mutation::{self, Mutations};
+use snapdisk_sim::runner::mutation_tests::run_directed_tests;
 use snapdisk_sim::scenario::run_scenario;
 use snapdisk_sim_runtime::Simulation;
 use tracing_subscriber::EnvFilter;
@@ -43,6 +44,9 @@ struct Arguments {
     /// Builds a simulator that runs --mutations without the source, and prints its path
     #[arg(long, group = "mode", exclusive = true)]
     build_mutations: bool,
+    /// Checks that the directed test of each mutation fails with it
+    #[arg(long, group = "mode", exclusive = true)]
+    mutation_tests: bool,
     /// Runs every COUNT-th seed from INDEX, or every COUNT-th mutation if --mutations names none
     #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1", value_parser = parse_shard)]
     shard: Shard,
@@ -81,12 +85,22 @@ fn parse_seed_range(text: &str) -> anyhow::Result<Range<u64>> {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Arguments { seed, log, seeds, mutations, build_mutations, shard, jobs, max_failures } =
-        Arguments::parse();
+    let Arguments {
+        seed,
+        log,
+        seeds,
+        mutations,
+        build_mutations,
+        mutation_tests,
+        shard,
+        jobs,
+        max_failures,
+    } = Arguments::parse();
     match (seed, seeds, mutations) {
         _ if build_mutations => {
             println!("{}", Mutations::load_tables()?.build_simulator()?.display())
         }
+        _ if mutation_tests => run_directed_tests(&Mutations::load_tables()?)?,
         (Some(seed), ..) => run_seed(seed, log)?,
         (None, Some(seeds), None) => {
             return run_seeds(shard.select_items(seeds), jobs, max_failures);

@@ -62,3 +62,10 @@ fn every_mutation_applies_to_the_source() {
     let errors: Vec<_> = errors.map(|error| format!("{error:#}")).collect();
     assert!(errors.is_empty(), "update crates/sim/mutations: {errors:#?}");
 }
+
+#[test]
+fn every_directed_test_of_a_mutation_exists() {
+    for (name, test) in Mutations::load_tables().unwrap().list_directed_tests() {
+        assert!(test.is_defined().unwrap(), "the test {} of mutation {name} is missing", test.name);
+    }
+}

@@ -4,3 +4,4 @@
 pub mod batch;
 mod mutant_source;
 pub mod mutation;
+pub mod mutation_tests;

@@ -21,6 +21,19 @@ pub struct Mutation {
     pub file: String,
     /// Pairs of a text that occurs exactly once, in the body of a function, and its replacement.
     edits: Vec<(String, String)>,
+    /// For a mutation that few seeds or none detect.
+    pub test: Option<DirectedTest>,
+}
+
+/// A test that must fail with its mutation.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DirectedTest {
+    /// The directory in `crates/`.
+    #[serde(rename = "crate")]
+    pub crate_name: String,
+    /// The name of the function, without its module.
+    pub name: String,
 }
 
 /// A range of bytes and its replacement.
@@ -111,7 +124,8 @@ mod tests {
 
     fn add_edit(search: &str, replacement: &str) -> anyhow::Result<String> {
         let edits = vec![(search.into(), replacement.into())];
-        add_mutations(SOURCE, &[Mutation { name: "example".into(), file: String::new(), edits }])
+        let mutation = Mutation { name: "example".into(), file: String::new(), edits, test: None };
+        add_mutations(SOURCE, &[mutation])
     }
 
     #[test]

@@ -10,12 +10,14 @@ use anyhow::{Context, ensure};
 use serde::Deserialize;
 
 use super::batch::{Batch, Failure};
-use super::mutant_source::{Mutation, add_mutations};
+use super::mutant_source::{DirectedTest, Mutation, add_mutations};
 
 /// Has one [`MutationTable`] for each subject.
 const MUTATION_DIRECTORY: &str = "crates/sim/mutations";
-/// Everything that a build of the workspace reads.
-const SOURCE_PATHS: [&str; 3] = ["Cargo.toml", "Cargo.lock", "crates"];
+/// Everything that a build of the workspace and a run of its tests read.
+const SOURCE_PATHS: [&str; 4] = ["Cargo.toml", "Cargo.lock", ".config", "crates"];
+/// The search for a mutation with a directed test ends early, since no seed may reach its safeguard.
+const MAX_SEED_COUNT_WITH_TEST: usize = 100;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -47,6 +49,12 @@ impl Mutations {
         names
     }
 
+    /// Returns the directed tests, by the name of their mutation.
+    pub fn list_directed_tests(&self) -> BTreeMap<&str, &DirectedTest> {
+        let mutations = self.0.values().flatten();
+        mutations.filter_map(|it| Some((it.name.as_str(), it.test.as_ref()?))).collect()
+    }
+
     /// Returns the relative path and the new content of each mutated file.
     pub fn generate_sources(&self) -> impl Iterator<Item = anyhow::Result<(PathBuf, String)>> {
         self.0.iter().map(|(file, mutations)| {
@@ -57,8 +65,8 @@ impl Mutations {
         })
     }
 
-    /// Builds a simulator with all mutations from a copy of the source, and returns its path.
-    pub fn build_simulator(&self) -> anyhow::Result<PathBuf> {
+    /// Writes a copy of the workspace with all mutations, and returns its directory.
+    pub(super) fn write_workspace(&self) -> anyhow::Result<PathBuf> {
         let target = std::env::var_os("CARGO_TARGET_DIR").map(PathBuf::from);
         let target = target.unwrap_or_else(|| get_workspace_path().join("target"));
         let directory = std::path::absolute(target.join("mutations"))?;
@@ -72,11 +80,19 @@ impl Mutations {
             let (path, source) = result?;
             fs::write(directory.join(path), source)?;
         }
+        Ok(directory)
+    }
+
+    /// Builds a simulator with all mutations, and returns its path.
+    pub fn build_simulator(&self) -> anyhow::Result<PathBuf> {
+        let directory = self.write_workspace()?;
+        let tested_names = Vec::from_iter(self.list_directed_tests().into_keys());
         run_command(
             Command::new("cargo")
                 .args(["build", "--quiet", "--release", "--keep-going", "--target-dir", "target"])
                 .args(["--package", env!("CARGO_PKG_NAME")])
                 .env("SNAPDISK_MUTATION_NAMES", self.list_names().join(","))
+                .env("SNAPDISK_TESTED_MUTATION_NAMES", tested_names.join(","))
                 .current_dir(&directory),
         )?;
         Ok(directory.join("target/release").join(env!("CARGO_PKG_NAME")))
@@ -88,7 +104,13 @@ pub fn list_compiled_mutations() -> Option<Vec<&'static str>> {
     option_env!("SNAPDISK_MUTATION_NAMES").map(|names| names.split(',').collect())
 }
 
-/// Prints one table row for each of `names`, and fails if any survives `seeds`.
+/// Reports whether the compiled mutation `name` has a directed test.
+fn has_directed_test(name: &str) -> bool {
+    option_env!("SNAPDISK_TESTED_MUTATION_NAMES")
+        .is_some_and(|names| names.split(',').any(|tested_name| tested_name == name))
+}
+
+/// Prints one table row for each of `names`, and fails if any without a directed test survives `seeds`.
 pub fn run_mutations<'a>(
     names: impl Iterator<Item = &'a str>,
     seeds: &(impl Iterator<Item = u64> + Clone + Send),
@@ -97,8 +119,11 @@ pub fn run_mutations<'a>(
     println!("| mutation | first seed | violation |\n|---|---|---|");
     let mut survivors = Vec::new();
     for name in names {
-        match find_detecting_seed(name, seeds.clone(), job_count)? {
+        let seed_count =
+            if has_directed_test(name) { MAX_SEED_COUNT_WITH_TEST } else { usize::MAX };
+        match find_detecting_seed(name, seeds.clone().take(seed_count), job_count)? {
             Some((seed, failure)) => println!("| {name} | {seed} | {failure} |"),
+            None if has_directed_test(name) => println!("| {name} | has a directed test | |"),
             None => {
                 println!("| {name} | survived | |");
                 survivors.push(name);
@@ -133,7 +158,7 @@ fn find_detecting_seed(
     Ok(None)
 }
 
-fn get_workspace_path() -> PathBuf {
+pub(super) fn get_workspace_path() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }
 
