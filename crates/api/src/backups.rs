@@ -130,6 +130,9 @@ pub struct RestoreBackupRequest {
     pub volumes: Vec<String>,
     /// The name of the restored volume, if `volumes` has one.
     pub new_name: Option<String>,
+    /// Existing tenants that get the backup's volumes of their name, although they may be other customers.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub merged_tenants: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

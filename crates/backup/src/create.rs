@@ -156,6 +156,7 @@ impl Coordinator<'_> {
             volumes,
             tenants: tenants.quotas,
             deleted_tenants: tenants.deletions,
+            tenant_creation_times: tenants.creation_times,
             backup: Some(backup.clone()),
             start: Some(catalog.get_attempt_start()),
             omitted_volumes: problems,

@@ -136,6 +136,9 @@ pub struct Index {
     /// The volumes that could not be copied.
     #[serde(default)]
     pub omitted_volumes: Vec<Problem>,
+    /// In Unix seconds. It tells a tenant from the others that have had its name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub tenant_creation_times: BTreeMap<String, u64>,
 }
 
 impl Record for Index {

@@ -17,6 +17,7 @@ use crate::list::{Selection, select_volumes};
 use crate::location::{Access, LocationClient};
 use crate::tasks::restore::{ReleaseTask, RestoreTask};
 use crate::tasks::scan::ScanTask;
+use crate::tenants::{create_tenants, list_tenant_names, mark_deleted_tenants, plan_tenants};
 use crate::volume_listing::has_user_volume;
 
 /// The settings of another cluster, which a restore applies before it creates a volume.
@@ -30,12 +31,17 @@ pub struct RestoredSettings {
 }
 
 /// `apply_settings` returns the names of the settings that it leaves different from the backup's.
-pub async fn restore_backup<F: Future<Output = Result<Vec<String>, ApiError>>>(
+/// `revoke_tenants` revokes all credentials that have been issued for the given tenants.
+pub async fn restore_backup<
+    F: Future<Output = Result<Vec<String>, ApiError>>,
+    G: Future<Output = Result<(), ApiError>>,
+>(
     context: &Context,
     distributor: &dyn TaskDistributor,
     request: RestoreBackupRequest,
     revoked_names: &BTreeSet<String>,
     apply_settings: impl FnOnce(RestoredSettings) -> F,
+    revoke_tenants: impl FnOnce(BTreeSet<String>) -> G,
     report_progress: ReportProgress<'_>,
 ) -> Result<RestoreBackupReport, ApiError> {
     context.require_active_format()?;
@@ -68,20 +74,29 @@ pub async fn restore_backup<F: Future<Output = Result<Vec<String>, ApiError>>>(
         restored_ids: BTreeMap::new(),
     };
     let pending = restorer.find_pending_volumes().await?;
-    crate::tenants::check_tenant_identities(context, &selection, &pending, revoked_names).await?;
+    let volume_tenants = list_tenant_names(&selection, &pending);
+    let (mut settings, mut revoked_names) = (None, revoked_names.clone());
     if is_other_cluster {
         let reading = read_settings(context, &location, &selection, &pending, names.is_empty());
-        let settings = location.run_until_outage(reading).await?;
-        restorer.report.skipped_settings = apply_settings(settings).await?;
-        crate::tenants::mark_deleted_tenants(context, &selection).await?;
+        let restored = settings.insert(location.run_until_outage(reading).await?);
+        revoked_names.extend(restored.settings.revoked_credentials.iter().cloned());
     }
-    crate::tenants::create_missing_tenants(
+    let plan = plan_tenants(
         context,
         &selection,
-        &pending,
+        &volume_tenants,
+        &request.merged_tenants,
+        &revoked_names,
+        is_other_cluster,
         names.is_empty() && is_other_cluster,
     )
     .await?;
+    if let Some(settings) = settings {
+        restorer.report.skipped_settings = apply_settings(settings).await?;
+        mark_deleted_tenants(context, &selection).await?;
+    }
+    revoke_tenants(plan.reused_names).await?;
+    create_tenants(context, &selection, plan.missing_names).await?;
     // The export records of this cluster know nothing of the clients of the other's names.
     let mut client_marker = None;
     let keeps_names = request.new_name.as_ref().is_none_or(|name| names.contains(name));
@@ -128,7 +143,7 @@ async fn read_settings(
     // Another retention could expire the snapshots of the volumes that the cluster already has.
     let is_whole_cluster =
         has_all_names && scope.selection.is_none() && !has_user_volume(context).await?;
-    let tenants = crate::tenants::list_tenant_names(selection, pending);
+    let tenants = list_tenant_names(selection, pending);
     Ok(RestoredSettings { settings, is_whole_cluster, is_retention_unknown, tenants })
 }
 

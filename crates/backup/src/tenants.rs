@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use snapdisk_api::{
-    ApiError, CatalogError, ErrorCode, Problem, RequestId, format_tenant_revocation,
-    list_tenant_revocations,
+    ApiError, CatalogError, ErrorCode, Problem, RequestId, list_tenant_revocations,
 };
 use snapdisk_catalog::tenants::{
     QuotaChange, create_deletion_marker, create_tenant, list_deletion_markers,
@@ -26,6 +25,8 @@ pub(crate) struct Tenants {
     pub quotas: BTreeMap<String, (Option<u64>, Option<u64>)>,
     /// See [`crate::format::Index::deleted_tenants`].
     pub deletions: BTreeMap<String, u64>,
+    /// See [`crate::format::Index::tenant_creation_times`].
+    pub creation_times: BTreeMap<String, u64>,
 }
 
 /// Returns the quotas of the tenants of `entries` or, with `has_all_tenants`, of all tenants. Adds
@@ -52,7 +53,7 @@ pub(crate) async fn read_tenants(
         (name, record)
     };
     let mut records = stream::iter(names).map(read_tenant).buffered(MAX_CONCURRENT_TENANTS);
-    let mut quotas = BTreeMap::new();
+    let (mut quotas, mut creation_times) = (BTreeMap::new(), BTreeMap::new());
     while let Some((name, record)) = records.next().await {
         match record {
             Ok(record) if record.is_deleted => {
@@ -62,6 +63,7 @@ pub(crate) async fn read_tenants(
             }
             Ok(record) => {
                 deletions.remove(&name);
+                creation_times.insert(name.clone(), record.created_at_unix_seconds);
                 quotas.insert(name, (record.max_volume_count, record.max_size_bytes));
             }
             Err(error) if error.is_damage() => {
@@ -70,37 +72,107 @@ pub(crate) async fn read_tenants(
             Err(error) => return Err(error),
         }
     }
-    Ok(Tenants { quotas, deletions })
+    Ok(Tenants { quotas, deletions, creation_times })
 }
 
-/// Fails if the tenant of a `pending` volume has been deleted since the backup, as `revoked_names`
-/// shows, and another one has taken its name.
-pub(crate) async fn check_tenant_identities(
+/// What a restore has to do about the tenants of a backup.
+#[derive(Default)]
+pub(crate) struct TenantPlan {
+    pub missing_names: BTreeSet<String>,
+    /// The missing tenants whose name may have been another customer's since the backup.
+    pub reused_names: BTreeSet<String>,
+}
+
+/// Fails if an existing tenant among `volume_tenants` may be another customer than the backup's,
+/// unless it is in `merged_names`. `revoked_names` are those of the cluster and of the backups.
+pub(crate) async fn plan_tenants(
     context: &Context,
     selection: &Selection,
-    pending: &BTreeSet<VolumeId>,
+    volume_tenants: &BTreeSet<String>,
+    merged_names: &[String],
     revoked_names: &BTreeSet<String>,
-) -> Result<(), ApiError> {
-    let backup_start = selection.backup.started_at_unix_seconds;
-    let new_names = revoked_names - &selection.index.settings.revoked_credentials;
-    for name in list_tenant_names(selection, pending) {
-        let revocation = list_tenant_revocations(&new_names, &name).into_iter().max();
-        if let Some(time) = revocation.filter(|time| time / 1000 >= backup_start)
-            && let Some(record) =
-                read_record::<TenantRecord>(&context.store, &get_tenant_key(&name)).await?
-            && !record.is_deleted
-            && record.created_at_unix_seconds >= backup_start
-        {
-            let message = format!(
-                "tenant {name} has been deleted and created again since the backup, and the new \
-                 one's credentials would cover the restored volumes; if both are the same customer, \
-                 run `snapdisk settings set --reinstate {}`, and restore again",
-                format_tenant_revocation(&name, time)
-            );
-            return Err(ApiError::new(ErrorCode::FailedPrecondition, message));
+    is_other_cluster: bool,
+    has_all_tenants: bool,
+) -> Result<TenantPlan, ApiError> {
+    let mut names = volume_tenants.clone();
+    if has_all_tenants {
+        names.extend(selection.index.tenants.keys().cloned());
+    }
+    let mut plan = TenantPlan::default();
+    if names.is_empty() {
+        return Ok(plan);
+    }
+    let markers = list_deletion_markers(&context.store, None).await?;
+    let later_names = revoked_names - &selection.index.settings.revoked_credentials;
+    let read_tenant = |name: String| async move {
+        let record = read_record::<TenantRecord>(&context.store, &get_tenant_key(&name)).await?;
+        Ok::<_, ObjectError>((name, record))
+    };
+    let mut records = stream::iter(names).map(read_tenant).buffered(MAX_CONCURRENT_TENANTS);
+    while let Some((name, record)) = records.try_next().await? {
+        match record {
+            Some(record) if !record.is_deleted => {
+                let created_at = record.created_at_unix_seconds;
+                if volume_tenants.contains(&name)
+                    && !merged_names.contains(&name)
+                    && !is_same_tenant(
+                        selection,
+                        &name,
+                        created_at,
+                        revoked_names,
+                        is_other_cluster,
+                    )
+                {
+                    let message = format!(
+                        "tenant {name} is not the backup's tenant of that name, and its credentials \
+                         would cover the restored volumes; if both are the same customer, restore \
+                         with `--merge-tenant {name}`"
+                    );
+                    return Err(ApiError::new(ErrorCode::FailedPrecondition, message));
+                }
+            }
+            _ => {
+                if record.is_some()
+                    || markers.contains_key(&name)
+                    || !list_tenant_revocations(&later_names, &name).is_empty()
+                {
+                    plan.reused_names.insert(name.clone());
+                }
+                plan.missing_names.insert(name);
+            }
         }
     }
-    Ok(())
+    Ok(plan)
+}
+
+/// Returns the time that identifies the backup's tenant `name`, and that a restore gives it.
+fn get_creation_time(selection: &Selection, name: &str) -> u64 {
+    let time = selection.index.tenant_creation_times.get(name);
+    time.copied().unwrap_or(selection.backup.started_at_unix_seconds)
+}
+
+/// Returns whether the local tenant `name`, created at `local_time`, counts as the backup's.
+fn is_same_tenant(
+    selection: &Selection,
+    name: &str,
+    local_time: u64,
+    revoked_names: &BTreeSet<String>,
+    is_other_cluster: bool,
+) -> bool {
+    let backup_time = get_creation_time(selection, name);
+    let mut revocation_times = list_tenant_revocations(revoked_names, name).into_iter();
+    if local_time == backup_time {
+        true
+    } else if is_other_cluster {
+        // An operator may create the tenant before a restore, so only a reuse tells them apart.
+        let interval = local_time.min(backup_time) + 1..=local_time.max(backup_time);
+        !revocation_times.any(|time| interval.contains(&(time / 1000)))
+    } else {
+        // A tenant that is older than its revocation stems from another restore.
+        !selection.index.tenant_creation_times.contains_key(name)
+            && local_time < backup_time
+            && !revocation_times.any(|time| time / 1000 > local_time)
+    }
 }
 
 pub(crate) fn list_tenant_names(
@@ -125,29 +197,19 @@ pub(crate) async fn mark_deleted_tenants(
     marks.buffered(MAX_CONCURRENT_TENANTS).try_collect().await
 }
 
-/// Creates the tenants of the `pending` volumes or, with `has_all_tenants`, all of the backup's. An
-/// existing tenant keeps its quotas.
-pub(crate) async fn create_missing_tenants(
+/// Creates the tenants `names` as the backup has them. An existing tenant keeps its quotas.
+pub(crate) async fn create_tenants(
     context: &Context,
     selection: &Selection,
-    pending: &BTreeSet<VolumeId>,
-    has_all_tenants: bool,
+    names: BTreeSet<String>,
 ) -> Result<(), CatalogError> {
-    let mut names = list_tenant_names(selection, pending);
-    if has_all_tenants {
-        names.extend(selection.index.tenants.keys().cloned());
-    }
     let create_if_missing = |name: String| async move {
         let Context { runtime, store, .. } = context;
-        let record = read_record::<TenantRecord>(store, &get_tenant_key(&name)).await?;
-        if record.is_some_and(|record| !record.is_deleted) {
-            return Ok(());
-        }
         let (max_volume_count, max_size_bytes) =
             selection.index.tenants.get(&name).copied().unwrap_or_default();
         let quota = QuotaChange { max_volume_count, max_size_bytes };
-        // So `check_tenant_identities` tells this tenant from one that has reused the name.
-        let created_at = selection.backup.started_at_unix_seconds.saturating_sub(1);
+        let created_at = get_creation_time(selection, &name);
+        // The restore has already revoked the credentials of `TenantPlan::reused_names`.
         let (request_id, prepare_reuse) = (RequestId(runtime.random_u64()), || async { Ok(()) });
         match create_tenant(runtime, store, request_id, &name, quota, created_at, prepare_reuse)
             .await

@@ -32,6 +32,7 @@ use crate::distribution::RequestDistributor;
 use crate::edit_router::EditRouter;
 use crate::maintenance::sweep_volumes;
 use crate::member_credentials::check_credentials_unused;
+use crate::tenants::{TenantOperations, remove_revocations_of_existing_tenants};
 
 /// More than a member runs at once, since a batch lasts as long as its slowest volume.
 const CONCURRENT_BATCHES_PER_MEMBER: usize = 32;
@@ -41,6 +42,7 @@ pub struct BackupService {
     pub context: Arc<Context>,
     distributor: RequestDistributor,
     cluster: Cluster,
+    tenants: Arc<TenantOperations>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -136,6 +138,7 @@ impl BackupService {
     pub(crate) fn new(
         cluster: &Cluster,
         edit_router: EditRouter,
+        tenants: Arc<TenantOperations>,
         request_limiter: Arc<RateLimiter>,
         connector: Option<Arc<dyn BackupConnector>>,
         config: &ServerConfig,
@@ -159,7 +162,7 @@ impl BackupService {
             creator,
         );
         let distributor = RequestDistributor::new(cluster);
-        Self { context: Arc::new(context), distributor, cluster: cluster.clone() }
+        Self { context: Arc::new(context), distributor, cluster: cluster.clone(), tenants }
     }
 
     pub async fn create_backup(
@@ -206,6 +209,7 @@ impl BackupService {
             request,
             revoked_names,
             apply,
+            |names| self.tenants.revoke_reused_names(names),
             report_progress,
         )
         .await
@@ -235,7 +239,8 @@ impl BackupService {
         }
         if !settings.revoked_credentials.is_empty() {
             let (node, names) = (&self.cluster.node, &mut settings.revoked_credentials);
-            crate::tenants::remove_revocations_of_existing_tenants(node, names, &tenants).await?;
+            let local_names = current.revoked_credentials.iter().cloned().collect();
+            remove_revocations_of_existing_tenants(node, names, &local_names, &tenants).await?;
         }
         let revoke_credentials = settings.revoked_credentials.into_iter().collect();
         let mut request = UpdateSettingsRequest { revoke_credentials, ..Default::default() };

@@ -62,7 +62,7 @@ pub struct ServerState {
     pub volumes: Arc<VolumeOperations>,
     memory: MemoryState,
     pub lister: VolumeLister,
-    pub tenants: TenantOperations,
+    pub tenants: Arc<TenantOperations>,
     pub usage: UsageReporter,
     pub jobs: JobRunner,
     pub backups: BackupService,
@@ -131,8 +131,15 @@ impl Server {
         let volumes =
             VolumeOperations::new(&cluster, edit_router.clone(), maintainer.clone(), creation);
         let limiter = maintainer.request_limiter.clone();
-        let backups =
-            BackupService::new(&cluster, edit_router.clone(), limiter, backup_connector, &config);
+        let tenants = Arc::new(TenantOperations::new(&cluster, usage.clone()));
+        let backups = BackupService::new(
+            &cluster,
+            edit_router.clone(),
+            tenants.clone(),
+            limiter,
+            backup_connector,
+            &config,
+        );
         let maintenance =
             MaintenanceService::new(&cluster, edit_router.clone(), maintainer, &config.maintenance);
         let lister = VolumeLister::new(&cluster, config.connections.max_listing_count);
@@ -147,7 +154,7 @@ impl Server {
             tasks: Mutex::default(),
             volumes: Arc::new(volumes),
             lister: lister.clone(),
-            tenants: TenantOperations::new(&cluster, usage.clone()),
+            tenants,
             usage: usage.clone(),
             jobs: jobs.clone(),
             backups: backups.clone(),

@@ -68,6 +68,21 @@ impl TenantOperations {
         Ok(describe_tenant(&name, &state))
     }
 
+    /// Revokes the credentials of the `tenants` that a restore is about to create again.
+    pub(crate) async fn revoke_reused_names(
+        &self,
+        tenants: BTreeSet<String>,
+    ) -> Result<(), ApiError> {
+        let unix_milliseconds = self.node.runtime.get_unix_time().as_millis() as u64;
+        for tenant in &tenants {
+            self.revoke_credentials(tenant, unix_milliseconds, usize::MAX).await?;
+        }
+        match tenants.last() {
+            Some(tenant) => self.wait_for_revocations(tenant).await,
+            None => Ok(()),
+        }
+    }
+
     /// Covers a deletion of `tenant` whose record is lost, or is in another cluster.
     async fn revoke_marked_credentials(&self, tenant: &str) -> Result<(), ApiError> {
         validate_name("tenant", tenant)?;
@@ -217,9 +232,11 @@ impl TenantOperations {
 /// Removes from another cluster's `revoked_names` those that would revoke a tenant of this cluster.
 /// Those of `restored_tenants` remain, since they protect the restored volumes. It fails if such a
 /// tenant is older than its revocation, which then also covers that tenant's own credentials.
+/// One that a later revocation among this cluster's `local_names` includes is removed too.
 pub(crate) async fn remove_revocations_of_existing_tenants(
     Node { runtime, store, .. }: &Node,
     revoked_names: &mut BTreeSet<String>,
+    local_names: &BTreeSet<String>,
     restored_tenants: &BTreeSet<String>,
 ) -> Result<(), ApiError> {
     for object in store.list_all(TENANTS_PREFIX, None).await.map_err(ObjectError::from)?.iter() {
@@ -232,7 +249,8 @@ pub(crate) async fn remove_revocations_of_existing_tenants(
                 Err(error) => return Err(error.into()),
             };
             let name = format_tenant_revocation(tenant, time);
-            if !restored_tenants.contains(tenant) {
+            let local_time = list_tenant_revocations(local_names, tenant).into_iter().max();
+            if !restored_tenants.contains(tenant) || local_time >= Some(time) {
                 revoked_names.remove(&name);
             } else if created_at < Some(time / 1000) {
                 let message = format!(

@@ -67,6 +67,9 @@ pub enum Command {
         /// Restore the one named volume under this name
         #[arg(long = "as", value_name = "NEW_NAME", requires = "names")]
         new_name: Option<String>,
+        /// Confirm that this existing tenant is the same customer as the backup's tenant of its name
+        #[arg(long = "merge-tenant", value_name = "TENANT")]
+        merged_tenants: Vec<String>,
     },
     /// Remove backups, and delete the objects that no other backup needs
     #[command(after_help = "Examples:
@@ -142,10 +145,15 @@ pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
             let request = VerifyBackupRequest { location: location.into(), backup, volumes };
             verify_backup(&request, options).await
         }
-        Command::Restore { location, selection, new_name } => {
+        Command::Restore { location, selection, new_name, merged_tenants } => {
             let SelectionArguments { names: volumes, backup } = selection;
-            let request =
-                RestoreBackupRequest { location: location.into(), backup, volumes, new_name };
+            let request = RestoreBackupRequest {
+                location: location.into(),
+                backup,
+                volumes,
+                new_name,
+                merged_tenants,
+            };
             restore_backup(&request, options).await
         }
         Command::Prune { location, backups, keep, dry_run } => {

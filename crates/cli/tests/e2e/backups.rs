@@ -9,7 +9,7 @@ use crate::harness::{Cluster, run_qemu_io};
 const VOLUME_BYTES: u64 = 1 << 30;
 
 /// Returns a store without servers, and the options that name a location in it.
-async fn start_backup_store() -> (Cluster, String) {
+pub async fn start_backup_store() -> (Cluster, String) {
     let store = Cluster::start(0).await;
     let location = format!("--location s3://backups/disks --endpoint {}", store.store_url);
     (store, location)

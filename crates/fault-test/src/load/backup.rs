@@ -46,7 +46,7 @@ impl Family<'_> {
         // The name lacks the run's prefix, since a delayed attempt may create the volume again.
         let name = format!("restored-{:016x}", rand::random::<u64>());
         let (volumes, new_name) = (vec![volume.name.clone()], Some(name.clone()));
-        let request = RestoreBackupRequest { location, backup: None, volumes, new_name };
+        let request = RestoreBackupRequest { location, volumes, new_name, ..Default::default() };
         self.repeat_job("restore_backup", async |api| {
             Ok(api.restore_backup(&request, |_| ()).await?.problems)
         })

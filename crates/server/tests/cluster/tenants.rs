@@ -470,7 +470,8 @@ async fn back_up_reused_tenant(cluster: &mut Cluster, delay_seconds: u64) -> Str
 async fn revoke_credential(cluster: &Cluster, name: &str) {
     let request =
         UpdateSettingsRequest { revoke_credentials: vec![name.to_owned()], ..Default::default() };
-    let update = async |it: Server| it.update_settings(RequestId(1), request).await;
+    let id = RequestId(cluster.runtime.random_u64());
+    let update = async move |it: Server| it.update_settings(id, request).await;
     cluster.nodes[0].call(update).await.unwrap();
 }
 
@@ -509,46 +510,78 @@ fn restore_into_a_tenant_that_precedes_its_revocation_is_refused() {
     });
 }
 
+/// Deletes the tenant with its `volumes`. A cluster with credentials adds the revocation by itself,
+/// unless a server of format version 4 deletes the tenant.
+async fn remove_tenant(cluster: &Cluster, volumes: &[&str], has_revocation: bool) {
+    cluster.sleep(2.0).await;
+    for name in volumes {
+        cluster.expect_change(name, Change::Delete).await;
+    }
+    let id = RequestId(cluster.runtime.random_u64());
+    let delete = async move |it: Server| it.tenants.delete_tenant(id, "acme").await;
+    cluster.nodes[0].call(delete).await.unwrap();
+    if has_revocation {
+        let time = cluster.runtime.get_unix_time().as_millis() as u64;
+        revoke_credential(cluster, &format_tenant_revocation("acme", time)).await;
+    }
+}
+
+/// Requires that the restore of `backup` is refused and changes no volume count.
+async fn expect_tenant_refusal(cluster: &Cluster, backup: u64) {
+    let volume_count = cluster.show_tenant().await.volume_count;
+    let request = RestoreBackupRequest { backup: Some(backup), ..Default::default() };
+    let error = cluster.request_restore(request).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::FailedPrecondition);
+    assert!(error.message.contains("--merge-tenant acme"), "{error}");
+    assert_eq!(cluster.show_tenant().await.volume_count, volume_count);
+}
+
 #[test]
 fn restore_into_a_tenant_that_has_reused_the_name_is_refused() {
-    for is_name_reused in [false, true] {
+    for (is_name_reused, has_revocation) in [(false, true), (true, true), (true, false)] {
         run_cluster(1, async |cluster| {
             cluster.create_tenant(0, 0).await;
             for name in ["a", "b"] {
                 cluster.expect_change(name, Change::Create(MIB)).await;
             }
-            cluster.back_up_all().await;
-            for name in ["a", "b"] {
-                cluster.expect_change(name, Change::Delete).await;
-            }
-            let delete = async |it: Server| it.tenants.delete_tenant(RequestId(1), "acme").await;
-            cluster.nodes[0].call(delete).await.unwrap();
-            // A cluster with credentials adds this entry by itself.
-            let time = cluster.runtime.get_unix_time().as_millis() as u64;
-            let entry = format_tenant_revocation("acme", time);
-            revoke_credential(cluster, &entry).await;
+            let backup = cluster.back_up_all().await.id;
+            remove_tenant(cluster, &["a", "b"], has_revocation).await;
             if is_name_reused {
                 cluster.create_tenant(0, 0).await;
-                let error = cluster.request_restore(Default::default()).await.unwrap_err();
-                assert_eq!(error.code, ErrorCode::FailedPrecondition);
-                assert!(error.message.contains(&entry), "{error}");
-                assert_eq!(cluster.show_tenant().await.volume_count, 0);
-                let request = UpdateSettingsRequest {
-                    reinstate_credentials: vec![entry],
-                    ..Default::default()
-                };
-                let update = async |it: Server| it.update_settings(RequestId(2), request).await;
-                cluster.nodes[0].call(update).await.unwrap();
+                expect_tenant_refusal(cluster, backup).await;
             }
             // The second restore finds the tenant that the first has created.
             for name in ["a", "b"] {
-                let request =
-                    RestoreBackupRequest { volumes: vec![name.into()], ..Default::default() };
-                assert_eq!(
-                    cluster.request_restore(request).await.unwrap().restored_volume_count,
-                    1
-                );
+                let request = RestoreBackupRequest {
+                    volumes: vec![name.into()],
+                    merged_tenants: Vec::from_iter(is_name_reused.then(|| "acme".into())),
+                    ..Default::default()
+                };
+                let report = cluster.request_restore(request).await.unwrap();
+                assert_eq!(report.restored_volume_count, 1);
             }
+        });
+    }
+}
+
+#[test]
+fn restores_of_two_customers_with_one_tenant_name_are_not_merged() {
+    for (is_other_cluster, first_index) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+        run_cluster(1, async |cluster| {
+            let mut backups = Vec::new();
+            for name in ["a", "b"] {
+                cluster.create_tenant(0, 0).await;
+                cluster.expect_change(name, Change::Create(MIB)).await;
+                backups.push(cluster.back_up_all().await.id);
+                remove_tenant(cluster, &[name], true).await;
+            }
+            if is_other_cluster {
+                cluster.replace_cluster().await;
+            }
+            let backup = Some(backups[first_index]);
+            let request = RestoreBackupRequest { backup, ..Default::default() };
+            assert_eq!(cluster.request_restore(request).await.unwrap().restored_volume_count, 1);
+            expect_tenant_refusal(cluster, backups[1 - first_index]).await;
         });
     }
 }
