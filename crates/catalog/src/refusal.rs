@@ -106,7 +106,13 @@ impl Creator {
             {
                 let manifest =
                     abandon_creation(&self.runtime, &self.store, &self.config, manifest).await?;
-                check_not_archived(&self.store, &manifest, request_id, was_archived).await?;
+                match check_not_archived(&self.store, &manifest, request_id, was_archived).await {
+                    // An earlier attempt has archived the refusal, as it does below.
+                    Err(CatalogError::FailedPrecondition(_)) if is_foreign_volume(&manifest) => {
+                        return Ok(true);
+                    }
+                    result => result?,
+                }
                 if is_request_applied(&manifest, request_id) {
                     return Ok(false);
                 } else if manifest.refused_request_ids.contains(&request_id.0) {

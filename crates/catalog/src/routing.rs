@@ -12,7 +12,7 @@ use snapdisk_records::{
 use snapdisk_runtime::{Backoff, Runtime};
 use snapdisk_store::Store;
 
-use crate::access_scope::is_access_scoped;
+use crate::access_scope::{check_access, is_access_scoped};
 use crate::errors::{create_missing_volume_error, create_unreadable_manifest_error};
 use crate::lookup::{find_affected_volume, read_request_manifest, read_request_record};
 use crate::name_repair::IndexListing;
@@ -88,7 +88,12 @@ pub async fn edit_expected_volume(
         }
         (result, _) => result.map_err(|error| create_unreadable_manifest_error(name, error))?,
     };
-    check_not_archived(store, &manifest, request_id, was_archived).await?;
+    let archive_result = check_not_archived(store, &manifest, request_id, was_archived).await;
+    if let Err(CatalogError::FailedPrecondition(_)) = archive_result {
+        // A refusal for lack of access is recorded only in the archive, and its cause persists.
+        check_access(&manifest)?;
+    }
+    archive_result?;
     let manifest = find_affected_volume(store, manifest, request_id).await?;
     require_expected_id(manifest.id)?;
     match edit.complete_earlier_attempt(store, &manifest).await {

@@ -336,3 +336,35 @@ async fn deleted_tenant_stays_revoked_among_1000_revoked_names_after_the_loss_of
     let output = run_as_tenant(&cluster, "volume show new").await;
     assert!(!output.status.success(), "the credential of a deleted tenant covers its successor");
 }
+
+#[tokio::test]
+async fn restore_of_a_deleted_tenant_revokes_the_credentials_that_were_issued_meanwhile() {
+    let (_store, location) = crate::backups::start_backup_store().await;
+    let cluster = start_tenant_cluster().await;
+    for command_line in [
+        &format!("backup create {location} own"),
+        "volume delete own --with-snapshots",
+        "tenant delete acme",
+        "credentials issue successor --tenant acme --authority pki/authority",
+        &format!("backup restore {location} own"),
+        "credentials issue returned --tenant acme --authority pki/authority",
+    ] {
+        cluster.run_cli(command_line).await.expect_success();
+    }
+    let output = cluster.run_cli("volume show own --credentials pki/successor").await;
+    output.expect_failure("tenant acme was deleted");
+    cluster.run_cli("volume show own --credentials pki/returned").await.expect_success();
+}
+
+#[tokio::test]
+async fn repeated_request_for_a_foreign_volume_gets_the_same_error() {
+    let cluster = start_tenant_cluster().await;
+    let token = fs::read_to_string(cluster.get_directory().join("pki/acme/api-token")).unwrap();
+    let (server, client) = (&cluster.servers[0], cluster.servers[0].create_http_client());
+    let url = format!("{}/v1/volumes/secret/resize", server.api_url.trim_end_matches('/'));
+    for attempt in 0..2 {
+        let request = client.post(&url).bearer_auth(token.trim()).header("Idempotency-Key", "key");
+        let response = request.json(&json!({"size_bytes": 2 << 20})).send().await.unwrap();
+        assert_eq!(response.status(), 404, "attempt {attempt}");
+    }
+}
