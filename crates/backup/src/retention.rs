@@ -112,7 +112,16 @@ impl<'a> RetentionPlanner<'a> {
         }
         if !plan.unreadable_backups.is_empty() {
             plan.removed_ids.retain(|id| policy.removed_ids.contains(id));
-            plan.expiries.clear();
+            // The expired backups remain too, and so can prevent the next prune.
+            let expiries = std::mem::take(&mut plan.expiries).into_values();
+            for backup in Vec::from_iter(expiries.flat_map(|expiry| expiry.removed_backups)) {
+                match self.inspect_backup(&backup).await {
+                    Err(error) if error.is_damage() => {
+                        plan.unreadable_backups.insert(backup.number, error);
+                    }
+                    result => drop(result?),
+                }
+            }
         }
         Ok(plan)
     }

@@ -206,6 +206,21 @@ fn prune_verifies_the_inherited_blocks_that_only_a_new_fork_needs() {
 }
 
 #[test]
+fn failed_prune_also_names_an_unreadable_backup_that_has_expired() {
+    run_cluster(1, async |cluster| {
+        create_backups(cluster, 5).await;
+        let bucket = &cluster.backup_bucket;
+        for id in [1, 4] {
+            bucket.objects.delete(&bucket.list_keys("indexes", id)).await.unwrap();
+        }
+        let error = cluster.request_prune(&[], Some(2)).await.unwrap_err();
+        assert!(error.message.contains("are removed: 1 4 ("), "{error}");
+        cluster.prune_backups(&[1, 4], None).await;
+        assert_eq!(cluster.list_backup_ids().await, [2, 3, 5]);
+    });
+}
+
+#[test]
 fn prune_names_all_unreadable_backups_and_removes_each_by_its_identifier() {
     run_cluster(1, async |cluster| {
         create_backups(cluster, 1).await;
