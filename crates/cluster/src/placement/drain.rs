@@ -62,10 +62,9 @@ impl ServerRequest for Drain {
         }
         drainer.node.advance_phase(Phase::Draining);
         drop(check_lock);
-        drainer.node.get_latest_engine().wait_for_acquisitions().await;
         let moved_volume_count = tokio::select! {
             biased;
-            result = drainer.move_all_volumes() => result?,
+            result = drainer.move_owned_and_acquired_volumes() => result?,
             error = drainer.wait_for_stall() => return Err(error),
         };
         Box::pin(drainer.node.replicas.discard_replicas_of_unknown_logs()).await;
@@ -169,6 +168,17 @@ impl Drainer {
         Ok(())
     }
 
+    /// An acquisition that is under way adds its volume later. The other volumes do not wait for it.
+    async fn move_owned_and_acquired_volumes(&self) -> Result<u64, ApiError> {
+        let (engine, mut moved_count) = (self.node.get_latest_engine(), 0);
+        if engine.count_running_acquisitions() > 0 {
+            let moves = Box::pin(self.move_all_volumes());
+            // The next call repeats the moves that have failed.
+            moved_count = futures::join!(moves, engine.wait_for_acquisitions()).0.unwrap_or(0);
+        }
+        Ok(moved_count + self.move_all_volumes().await?)
+    }
+
     /// Returns the number of moved volumes.
     pub(crate) async fn move_all_volumes(&self) -> Result<u64, ApiError> {
         let mut moved_count = 0;
@@ -210,9 +220,11 @@ impl Drainer {
                 let names = Vec::from_iter(named.map(|volume| volume.get_manifest().name.clone()));
                 let message = format!(
                     "no move from server {} has completed for {STALL_TIMEOUT:?}, and it still has {} \
-                     volumes {names:?}; it keeps trying, and its log names the failing objects",
+                     volumes {names:?} and {} unfinished acquisitions; it keeps trying, and its log \
+                     names the failing objects",
                     self.node.name,
-                    volumes.len()
+                    volumes.len(),
+                    self.node.get_latest_engine().count_running_acquisitions()
                 );
                 return ApiError::new(ErrorCode::Unavailable, message);
             }

@@ -119,6 +119,22 @@ fn drain_names_a_volume_that_cannot_checkpoint_and_moves_it_later() {
 }
 
 #[test]
+fn drain_moves_the_other_volumes_beside_an_acquisition_that_cannot_commit() {
+    run_cluster(2, async |cluster| {
+        let _clients = cluster.connect_new_volumes(0, 1).await;
+        let id = cluster.create_volume("stuck").await.id;
+        fail_writes(&cluster.nodes[0], &format!("{id}/manifest"));
+        let open = cluster.runtime.timeout(Duration::from_secs(5), cluster.open_export(0, "stuck"));
+        assert!(open.await.is_err());
+        let drain = cluster.nodes[1].call(async |server| server.drain_server("server-0").await);
+        let result = cluster.runtime.timeout(Duration::from_secs(200), drain).await;
+        let error = result.expect("the drain has not ended").unwrap_err();
+        assert!(error.message.contains("1 unfinished acquisitions"), "{error}");
+        assert_eq!(cluster.get_owner_name("v0").await.unwrap(), "server-1");
+    });
+}
+
+#[test]
 fn partial_write_does_not_starve_beside_rewrites_of_its_block() {
     let configure = |config: &mut ServerConfig| config.object_cache.memory_cache_bytes = 0;
     run_configured_cluster(2, configure, async |cluster| {
