@@ -159,6 +159,15 @@ impl Membership {
         is_refreshed
     }
 
+    /// Writes the entry of `member` again if it is lost. `status` and `declare-lost` find only the
+    /// logs of members.
+    pub(crate) async fn restore_member(&self, member: &Incarnation) -> Result<(), ObjectError> {
+        if !self.get_members().contains(member) {
+            add_member(&self.node.store, member).await?;
+        }
+        Ok(())
+    }
+
     /// Closes the replicated log of `member`, whose own log is closed, and reclaims both logs unless
     /// volumes need them.
     pub(crate) async fn reclaim_member(&self, member: &Incarnation) -> Result<(), CloseError> {

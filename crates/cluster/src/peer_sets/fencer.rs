@@ -24,7 +24,7 @@ use snapdisk_volume::Engine;
 
 use super::streams::{FenceLog, get_host};
 use crate::membership::identity::Identity;
-use crate::membership::{Membership, add_member, is_named};
+use crate::membership::{Membership, is_named};
 use crate::node::Node;
 use crate::peers::Peers;
 
@@ -324,11 +324,7 @@ impl Fencer {
         let Node { runtime, store, .. } = &*self.node;
         let Some(target) = target.await? else { return Ok(()) };
         runtime.record_event(&crate::events::FENCE_AWAITED);
-        // `status` and `declare-lost` find only the logs of members.
-        let owner = &target.members[0].server;
-        if !self.membership.get_members().contains(owner) {
-            add_member(store, owner).await?;
-        }
+        self.membership.restore_member(&target.members[0].server).await?;
         Ok(raise_fence_status(runtime, store, log, FenceStatus::Awaited).await?)
     }
 }

@@ -19,7 +19,8 @@ use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_format::log::LogState;
 use snapdisk_format::manifest::{Durability, Incarnation, Manifest};
 use snapdisk_format::{Epoch, LogId, VolumeId};
-use snapdisk_records::Versioned;
+use snapdisk_log::takeover::CloseError;
+use snapdisk_records::{ObjectError, Versioned, read_manifest};
 use snapdisk_store::ETag;
 use snapdisk_volume::AcquireError;
 use snapdisk_volume::volume::{GatewayWriteAge, Volume};
@@ -253,6 +254,18 @@ impl Placer {
             && start.is_none_or(|start| runtime.now() - start < config.member_refresh_interval)
     }
 
+    /// Makes the wait of `log`, the replicated log of the owner of volume `id`, visible to operators.
+    async fn restore_awaiting_owner(&self, id: VolumeId, log: LogId) -> Result<(), ObjectError> {
+        let is_owner = |server: &Incarnation| server.log.get_replicated_log() == log;
+        if !self.membership.get_members().iter().any(is_owner)
+            && let Some(owner) = read_manifest(&self.node.store, id).await?.value.owner
+            && is_owner(&owner)
+        {
+            self.membership.restore_member(&owner).await?;
+        }
+        Ok(())
+    }
+
     pub(crate) async fn acquire_locally(
         &self,
         id: VolumeId,
@@ -264,8 +277,11 @@ impl Placer {
         let engine = self.node.get_latest_engine();
         let mut result = engine.acquire_volume(id, manifest.clone()).await;
         if let Err(AcquireError::ReplicatedLogNotClosed(log)) = result {
-            let state = self.membership.replicated_logs.close_required_log(log).await?;
-            engine.prefetch_closed_log(log, state);
+            let closed = self.membership.replicated_logs.close_required_log(log).await;
+            if let Err(CloseError::AwaitingServers(_)) = closed {
+                Box::pin(self.restore_awaiting_owner(id, log)).await?;
+            }
+            engine.prefetch_closed_log(log, closed?);
             result = engine.acquire_volume(id, manifest).await;
         }
         match result {

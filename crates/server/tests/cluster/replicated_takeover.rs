@@ -232,6 +232,26 @@ fn only_replicated_volumes_wait_for_the_last_restarted_member() {
 }
 
 #[test]
+fn awaited_owner_is_declared_lost_after_the_loss_of_its_member_entry() {
+    run_configured_cluster(3, use_separate_domains, async |cluster| {
+        let manifest = commit_to_replicas(cluster).await;
+        (0..3).for_each(|index| cluster.kill_node(index));
+        let prefix = format!("cluster/members/{}", manifest.owner.as_ref().unwrap().log);
+        let entry = cluster.objects.list_objects(&prefix).remove(0);
+        cluster.damage_object(entry.key, crate::damaged_manifests::Damage::Missing).await;
+        for index in 1..3 {
+            cluster.nodes[index] = cluster.start_node(index).await;
+        }
+        // Without the entry, only a client starts the takeover.
+        let open = cluster.runtime.timeout(Duration::from_secs(20), cluster.open_export(1, VOLUME));
+        assert!(!matches!(open.await, Ok(Ok(_))));
+        expect_awaited_servers(cluster, 1, &manifest, &["server-0"]).await;
+        assert_eq!(declare_lost(cluster, 1, "server-0").await, Ok(1));
+        expect_value(cluster, 1, &manifest, 2).await;
+    });
+}
+
+#[test]
 fn commit_survives_the_loss_of_two_machines() {
     run_configured_cluster(3, use_separate_domains, async |cluster| {
         let manifest = commit_to_replicas(cluster).await;
