@@ -122,6 +122,7 @@ Each topic lists its basic designs first.
 - [Stalled reads stopped a gateway's replicated commits](stalled-reads-stopped-a-gateways-commits.md)
 - [After an outage, new replicated writes wait for the backlog](backlog-delays-new-writes.md)
 - [`replicated` volumes waited for the shard of their owner's log](replicated-volumes-without-their-log.md)
+- [A volume waited for a server that `status` omitted and `declare-lost` refused](awaited-owner-without-a-member-entry.md)
 
 ## Moves, drains and shutdowns
 
@@ -370,6 +371,7 @@ Each topic lists its basic designs first.
 - [`snapshot run-schedules` failed for volumes that users deleted](run-of-schedules-failed-for-deleted-volumes.md)
 - [The size of an index entry counts the changes of a schedule](schedule-revision-in-the-index.md)
 - [One unavailable object stopped the maintenance of other volumes](unavailable-object-stopped-maintenance.md)
+- [A delayed scheduled snapshot had writes from after its date](date-of-a-delayed-scheduled-snapshot.md)
 
 ## Damage, lost objects and `check`
 
@@ -488,6 +490,8 @@ Each topic lists its basic designs first.
 - [A verified fork could not be restored](verified-fork-could-not-be-restored.md)
 - [The usage omitted reads in a move, and had a gateway's flushes instead of its clients'](usage-counts-across-moves.md)
 - [A restore gave a deleted tenant's volume to the next tenant of that name](restore-into-a-reused-tenant-name.md)
+- [A failed `prune --keep` omitted the unreadable backups among the expired ones](unreadable-backups-among-the-expired.md)
+- [A repeated request for another tenant's volume got a different error](repeated-refusal-of-a-foreign-volume.md)
 
 ## Upgrades
 

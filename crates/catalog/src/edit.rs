@@ -193,6 +193,27 @@ impl Edit {
         manifest: &mut Manifest,
         max_count: usize,
     ) -> Result<EditOutcome, CatalogError> {
+        self.apply_to_root(runtime, manifest, max_count, 0)
+    }
+
+    /// Like [`Edit::apply_with_limit`], for a root that may have writes until now. A scheduled
+    /// snapshot is dated by that time if its sender has read the clock over 2 s earlier.
+    pub fn apply_on_owner(
+        &self,
+        runtime: &Runtime,
+        manifest: &mut Manifest,
+        max_count: usize,
+    ) -> Result<EditOutcome, CatalogError> {
+        self.apply_to_root(runtime, manifest, max_count, runtime.get_unix_time().as_secs())
+    }
+
+    fn apply_to_root(
+        &self,
+        runtime: &Runtime,
+        manifest: &mut Manifest,
+        max_count: usize,
+        root_unix_seconds: u64,
+    ) -> Result<EditOutcome, CatalogError> {
         if let Some(outcome) = self.find_earlier_outcome(manifest) {
             runtime.mark_coverage("catalog_request_repeated");
             return Ok(outcome);
@@ -224,15 +245,24 @@ impl Edit {
                 store_unix_seconds,
                 is_expiry_enabled,
             } => {
-                return run_schedule(
+                let is_delayed =
+                    root_unix_seconds > unix_seconds.saturating_add(MAX_DATE_LAG_SECONDS);
+                let created_at = if is_delayed { root_unix_seconds } else { unix_seconds };
+                let created = create_scheduled_snapshot(
                     runtime,
                     manifest,
                     cluster_schedule,
-                    unix_seconds,
-                    store_unix_seconds,
-                    is_expiry_enabled,
+                    unix_seconds..=created_at,
                     max_count * BACKGROUND_LIMIT_FACTOR,
                 );
+                let state = ScheduleState::new(manifest, cluster_schedule, unix_seconds);
+                let expired = state
+                    .filter(|_| is_expiry_enabled)
+                    .map(|state| state.list_expired_snapshots(store_unix_seconds))
+                    .unwrap_or_default();
+                retire_snapshots(manifest, |snapshot| expired.contains(&snapshot.id));
+                // An error would discard the expiry, which the creation may need. The next run reports it.
+                return if expired.is_empty() { created } else { Ok(created.unwrap_or(None)) };
             }
             Edit::User(request_id, edit) => {
                 record_request(manifest, *request_id);
@@ -415,42 +445,24 @@ fn create_fork_source(
     )
 }
 
-fn run_schedule(
+/// Adds a snapshot dated at the end of `unix_seconds`, if one is due at both ends.
+fn create_scheduled_snapshot(
     runtime: &Runtime,
     manifest: &mut Manifest,
     cluster_schedule: Schedule,
-    unix_seconds: u64,
-    store_unix_seconds: Option<u64>,
-    is_expiry_enabled: bool,
+    unix_seconds: std::ops::RangeInclusive<u64>,
     max_count: usize,
 ) -> Result<EditOutcome, CatalogError> {
-    let mut created = Ok(None);
-    if ScheduleState::new(manifest, cluster_schedule, unix_seconds)
-        .is_some_and(|state| state.is_snapshot_due())
-    {
-        let name = choose_snapshot_name(manifest, "auto", unix_seconds);
-        created = add_snapshot(
-            runtime,
-            manifest,
-            name,
-            SnapshotKind::Scheduled,
-            unix_seconds,
-            None,
-            max_count,
-        )
-        .map(Some);
+    let (sent_at, created_at) = unix_seconds.into_inner();
+    let is_due = |time| {
+        ScheduleState::new(manifest, cluster_schedule, time).is_some_and(|it| it.is_snapshot_due())
+    };
+    if !is_due(sent_at) || !is_due(created_at) {
+        return Ok(None);
     }
-    if is_expiry_enabled
-        && let Some(state) = ScheduleState::new(manifest, cluster_schedule, unix_seconds)
-    {
-        let expired = state.list_expired_snapshots(store_unix_seconds);
-        retire_snapshots(manifest, |snapshot| expired.contains(&snapshot.id));
-        // An error would discard the expiry, which the creation may need. The next run reports it.
-        if !expired.is_empty() {
-            return Ok(created.unwrap_or(None));
-        }
-    }
-    created
+    let (name, kind) =
+        (choose_snapshot_name(manifest, "auto", created_at), SnapshotKind::Scheduled);
+    add_snapshot(runtime, manifest, name, kind, created_at, None, max_count).map(Some)
 }
 
 fn choose_snapshot_name(manifest: &Manifest, prefix: &str, unix_seconds: u64) -> String {

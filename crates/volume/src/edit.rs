@@ -17,7 +17,7 @@ pub type EditResult = Result<Result<EditOutcome, CatalogError>, VolumeError>;
 pub async fn edit_owned_volume(runtime: &Runtime, volume: &Volume, edit: &Edit) -> EditResult {
     let bind_edit = |edit: Edit| {
         let (runtime, max_count) = (runtime.clone(), volume.get_max_snapshot_count());
-        move |manifest: &mut Manifest| edit.apply_with_limit(&runtime, manifest, max_count)
+        move |manifest: &mut Manifest| edit.apply_on_owner(&runtime, manifest, max_count)
     };
     let apply = bind_edit(edit.clone());
     // A repeated restore or delete must not release the volume, nor fail because it is in use.

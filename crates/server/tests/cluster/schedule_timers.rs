@@ -17,6 +17,7 @@ use snapdisk_server::{Server, ServerConfig};
 use snapdisk_store::Operation;
 
 use crate::harness::*;
+use crate::replicated_takeover::connect_replicated_volume;
 
 const VOLUME_COUNT: usize = 60;
 const INTERVAL_SECONDS: u64 = 10;
@@ -291,5 +292,34 @@ fn run_of_the_schedules_ignores_the_volumes_that_are_deleted_meanwhile() {
         let deletions = join_all((0..).zip(&names).map(delete_volume));
         let (problems, _) = futures::join!(run_schedules, deletions);
         assert!(problems.is_empty(), "{problems:?}");
+    });
+}
+
+#[test]
+fn snapshot_that_an_outage_delays_is_not_dated_before_its_writes() {
+    let configure = |config: &mut ServerConfig| {
+        shorten_cluster_schedule(config);
+        config.cluster.failure_domain = Some(config.name.clone());
+    };
+    run_configured_cluster(3, configure, async |cluster| {
+        let client = connect_replicated_volume(cluster, 0, "v0", VOLUME_BYTES).await;
+        for (is_unavailable, seconds) in [(false, 14), (true, 60), (false, 30)] {
+            let faults = FaultConfig { is_unavailable, ..Default::default() };
+            cluster.nodes.iter().for_each(|node| node.set_store_faults(faults.clone()));
+            for _ in 0..seconds {
+                let unix_seconds = cluster.runtime.get_unix_time().as_secs();
+                client.write(0, create_block(unix_seconds)).await.unwrap();
+                client.flush().await.unwrap();
+                cluster.sleep(1.0).await;
+            }
+        }
+        let manifest = cluster.read_manifest("v0").await;
+        assert!(manifest.iterate_visible_snapshots().count() >= 3);
+        for snapshot in manifest.iterate_visible_snapshots() {
+            let reader = cluster.connect(0, &format!("v0@{}", snapshot.name)).await;
+            let block = reader.read(0, BLOCK_BYTES).await.unwrap();
+            let written_at = u64::from_le_bytes(block[..8].try_into().unwrap());
+            assert!(written_at <= snapshot.created_at_unix_seconds, "{written_at}: {snapshot:?}");
+        }
     });
 }

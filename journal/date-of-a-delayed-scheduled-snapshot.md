@@ -1,0 +1,17 @@
+# A delayed scheduled snapshot had writes from after its date
+
+**Found by** an independent test of the promises, by a model.
+
+**How it showed.** After a store outage of 60 s, `auto-TIME` of a `replicated` volume had writes from 57 s after that time. A restore to "before" an incident could so return later data.
+
+**Cause.** The snapshot got the time at which its sender had planned it, and the content of its commit.
+
+| Option | Verdict |
+|---|---|
+| Replace the edit's time by the owner's | The expiry would use a reading that no check for a jump of the clock has seen. |
+| Add the time for which the owner has held the edit | It misses the sender's retries across a failover. |
+| **The owner dates the snapshot by the later of both clocks, and the expiry keeps the sender's** | Chosen. The snapshot must be due at both times, or a sender with a slower clock would add one in each attempt. |
+
+An ownerless volume has no writes, so its snapshot keeps the sender's time.
+
+**Test.** `snapshot_that_an_outage_delays_is_not_dated_before_its_writes`. It costs no request.
