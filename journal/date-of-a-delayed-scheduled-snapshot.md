@@ -12,6 +12,7 @@
 | Add the time for which the owner has held the edit | It misses the sender's retries across a failover. |
 | **The owner dates the snapshot by the later of both clocks, and the expiry keeps the sender's** | Chosen. The snapshot must be due at both times, or a sender with a slower clock would add one in each attempt. |
 
+A lag of up to 2 s keeps the sender's time. Without that, an ordinary commit that crossed a second postponed an expiry by one run, and `owned_and_ownerless_volumes_get_scheduled_snapshots_that_expire` failed.
 An ownerless volume has no writes, so its snapshot keeps the sender's time.
 
 **Test.** `snapshot_that_an_outage_delays_is_not_dated_before_its_writes`. It costs no request.

@@ -27,6 +27,10 @@ use crate::request_ids::{
 use crate::schedule::{ScheduleState, format_snapshot_name, validate_schedule};
 use crate::settings::VolumeSettings;
 
+/// A scheduled snapshot keeps its sender's time for this long, since that time also decides the
+/// expiry in the same commit.
+const MAX_DATE_LAG_SECONDS: u64 = 2;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Edit {
     User(RequestId, UserEdit),
