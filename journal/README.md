@@ -526,6 +526,8 @@ Each topic lists its basic designs first.
 - [Where the time goes on 150 servers](where-the-time-goes.md)
 - [What the fixes of version 5 cost on the main job](cost-of-the-fixes-of-version-5.md)
 - [The limit of a commit on noisy machines](limit-of-noisy-machines.md)
+- [Benchmarks of format version 4 and of the commits around it](benchmarks-of-format-4.md)
+- [What the fixes of format version 5 cost](benchmarks-of-format-5.md)
 
 ## Tests
 

@@ -1,0 +1,30 @@
+# What the fixes of format version 5 cost
+
+`a43bc3ed` and `74465299` alternated three times on an otherwise idle machine, by [the manual's method](../docs/benchmarks.md#method). Each used its own generator and emulator.
+The host withheld 1 to 7 CPU seconds from a run of 168 s, and the most from the second run of `74465299`. PUTs and cores are the sums of three servers.
+
+| | `a43bc3ed` | `74465299` |
+|---|---|---|
+| `reference`, `store`: commit p99, ms | 83.1, 76.9, 76.8 | 76.9, 76.9, 76.7 |
+| Its read p50, ms | 0.87, 0.86, 0.92 | 0.81, 0.90, 0.86 |
+| Its PUTs a second | 283, 283, 282 | 282, 282, 282 |
+| Its cores | 1.32, 1.20, 1.20 | 1.12, 1.19, 1.14 |
+| `reference`, `replicated`: commit p50, ms | 2.03, 2.06, 2.11 | 1.57, 1.66, 1.52 |
+| Its commit p99, ms | 6.2, 4.6, 4.8 | 3.8, 3.8, 3.3 |
+| Its read p50, ms | 0.85, 0.88, 0.90 | 0.82, 0.89, 0.81 |
+| Its PUTs a second | 40, 42, 40 | 44, 43, 42 |
+| Its cores | 2.20, 2.11, 2.18 | 2.06, 2.23, 2.05 |
+| `skewed`, `store`: commit p99, ms | 77.1, 77.0, 76.9 | 77.0, 77.1, 77.0 |
+| Its longest commit, ms | 92, 368, 381 | 83, 783, 93 |
+| `skewed`, `replicated`: commit p99, ms | 4.3, 5.3, 4.2 | 3.6, 4.5, 3.0 |
+| 160 `store` volumes on one server: commit p99, ms | 79.8, 79.4, 79.6 | 79.4, 80.3, 79.2 |
+| Four plain connections: commit p99, ms | 146, 146, 146 | 146, 146, 146 |
+| Sequential write, MiB/s | 813, 742, 756 | 806, 778, 757 |
+| Cold sequential read, MiB/s | 1,300, 1,213, 1,177 | 1,308, 1,047, 1,268 |
+| Random write, thousand IOPS | 91, 82, 69 | 86, 64, 86 |
+| Cached random read, thousand IOPS | 52, 54, 49 | 52, 40, 55 |
+| A killed server, `store`: longest commit, s | 0.61, 0.59, 0.61 | 0.66, 0.68, 0.62 |
+| The same, `replicated` | 0.79, 0.87, 0.79 | 0.77, 0.74, 0.76 |
+
+The main job of `store` volumes is unchanged, and `replicated` commits are about a quarter faster. Two costs lie outside the release's range: the failover of `store` volumes takes about 50 ms longer,
+and `replicated` volumes send 2 more PUTs a second. Neither was traced to a commit. The single commits of 0.3 to 0.8 s occur in both versions, and were not diagnosed.
