@@ -95,7 +95,8 @@ fn replicated_volumes_recover_if_a_partition_follows_the_restart_of_their_sets()
         ..create_large_fleet(DurabilityClass::Replicated)
     };
     let events = [Event::Wait(5), Event::LoseNeighbours(15), Event::Partition(5)];
-    for seed in 1..=4 {
+    // About half of the seeds show the stall.
+    for seed in 1..=16 {
         fleet.run_seeded_events(seed, &events, |outcomes| {
             let stall_ms = outcomes[1].max_stall_ms;
             assert!(
