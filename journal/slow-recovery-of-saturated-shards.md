@@ -111,7 +111,8 @@ So each short queue cut the limit to its floor, from which it took 5 s to recove
 Faster growth raised the median commit after the recovery from about 80 to 95 ms. The last row would also cut the reads to half a request on a store that merely becomes slower.
 Serving the oldest read's next GET first was rejected by estimate: a volume's 64 pending reads need the same GETs in any order.
 
-**Result.** The seeds 0 to 15 have medians of 4.3 to 8.6 s, commits of at most 33.4 s, and longest reads of 58 to 102 s.
+**Result.** The seeds 0 to 40 have commits of at most 33.4 s, and longest reads of 58 to 106 s. Their medians are 4.3 to 8.6 s, except for 9.8 s in seed 33, against a limit of 10.
+There the commits alone fill the shard for 11 s, and entries that its full queue has dropped delay all later ones. So other random draws can still fail that limit, though none of these seeds does.
 
 **Tests.** `backlog_of_reads_yields_to_a_backlog_of_commits_without_an_outage` takes 6.5 s, and 9.2 s without the fixes. `reads_use_the_spare_bandwidth_beside_frequent_commits_after_an_outage` has 270 reads a second, and 89 without them.
 

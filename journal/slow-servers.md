@@ -108,6 +108,9 @@ The 12% are a judgement: 16% would, by estimate, take 9 s instead of 4 to find a
 
 **Cost.** A server that loses 8 to 12% of its time in short stalls keeps its volumes, though it still gets no others. Its `replicated` commits and cached reads can wait for up to 40 ms.
 
+**The other fleet tests** were then run with five further seeds each, to find outcomes that depend on the draws; the test of a slow shard had 40. None changed its outcome. But only 6 of 12 seeds showed the stall that
+`replicated_volumes_recover_if_a_partition_follows_the_restart_of_their_sets` expects, so it now tries 16 instead of 4. The tests on saturated shards have [their own record](slow-recovery-of-saturated-shards.md).
+
 ## Limits
 
 - The volumes of a server of format version 4 stay on a slow shard until that server is upgraded.
