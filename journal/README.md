@@ -268,6 +268,7 @@ Each topic lists its basic designs first.
 - [Stalled attachments stop the large requests of others (partly open)](stalled-attachments-stop-large-requests.md)
 - [A device without a resume did not resend its requests for a day](volatile-device-resent-no-request.md)
 - [A crash of its gateway failed the mount of a deleted snapshot](crash-failed-a-deleted-snapshots-mount.md)
+- [A detach at the descriptor limit skipped the kernel's write-back](descriptor-limit-skipped-the-write-back.md)
 - [After a PUT that never committed, each DELETE of an agent waited 3 s](delete-after-an-uncommitted-put.md)
 - [A host's shutdown in a store outage took 15 to 23 minutes](shutdown-in-a-store-outage.md)
 

@@ -11,7 +11,7 @@ mod slot;
 mod transfer;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -32,7 +32,7 @@ use self::slot::{Phase, Slot};
 use crate::attach::{AttachOptions, end_interrupted_starts, run_attachment};
 use crate::error::{HostError, IoContext, Result};
 use crate::inventory::Inventory;
-use crate::state::{StateDirectory, StateRoot};
+use crate::state::{StateDirectory, StateRecord, StateRoot};
 use crate::supervisor::{Inheritance, ReadyReport};
 use crate::target::VolumeOrSnapshot;
 
@@ -243,14 +243,23 @@ impl Agent {
         self.slots.lock().get(&name).is_some_and(|it| Arc::ptr_eq(it, slot))
     }
 
+    fn get_name(&self) -> Option<String> {
+        self.get_directory().get_path().file_name().map(|it| it.display().to_string())
+    }
+
+    /// Returns the saved states of the attachments `name` that this agent has started.
+    fn list_own_records(&self, name: &str) -> Result<Vec<StateRecord>> {
+        let (agent, records) = (self.get_name(), self.get_state_root().list_records(name)?);
+        Ok(records.into_iter().map(|(_, saved)| saved).filter(|it| it.agent == agent).collect())
+    }
+
     fn create_options(
         &self,
         name: &str,
         request: &AttachmentRequest,
     ) -> Result<AttachOptions, ApiError> {
-        let agent = self.get_directory().get_path().file_name().map(|it| it.display().to_string());
         let defaults = (self.config.create_options)(name.parse()?);
-        request.to_attach_options(AttachOptions { agent, ..defaults })
+        request.to_attach_options(AttachOptions { agent: self.get_name(), ..defaults })
     }
 
     fn create_slot(&self, registration: Registration, phase: Phase) -> Arc<Slot> {
@@ -318,13 +327,8 @@ impl Agent {
     fn start_cleanup(self: &Arc<Self>, name: &str) -> Result<Option<Arc<Slot>>, ApiError> {
         let (name, request) = (name.to_owned(), AttachmentRequest::default());
         let options = self.create_options(&name, &request)?;
-        let is_own_start = |path: &PathBuf| {
-            StateDirectory::read_record(path).is_ok_and(|saved| {
-                saved.starting_attachment.is_some()
-                    && (&saved.target, &saved.agent) == (&name, &options.agent)
-            })
-        };
-        let has_start = options.state.list_candidates(&name).iter().flatten().any(is_own_start);
+        let records = self.list_own_records(&name).map_err(|error| convert_error(&error))?;
+        let has_start = records.iter().any(|saved| saved.starting_attachment.is_some());
         let mut slots = self.slots.lock();
         if !has_start || slots.contains_key(&name) {
             return Ok(None);

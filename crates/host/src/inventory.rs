@@ -15,7 +15,7 @@ use crate::namespace::is_in_host_pid_namespace;
 use crate::record::RecordDirectory;
 use crate::reload::find_process_id;
 use crate::socket_file::remove_stale_socket;
-use crate::state::{StateDirectory, StateRecord, StateRoot};
+use crate::state::{StateDirectory, StateRecord, StateRoot, ignore_removal};
 use crate::status::{GatewayStatus, is_status_in_use, lock_if_unused};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -92,7 +92,7 @@ pub struct Inventory {
 
 impl Inventory {
     pub fn list_entries(&self) -> Result<Vec<Entry>> {
-        let mut devices = list_connected_devices();
+        let mut devices = list_connected_devices()?;
         let mut entries = Vec::new();
         let path = self.records.get_status_path();
         let describe = || format!("cannot read {}", path.display());
@@ -101,11 +101,15 @@ impl Inventory {
             result => Some(result.with_context(describe)?),
         };
         for directory in directories.into_iter().flatten() {
-            entries
-                .extend(describe_directory(directory.with_context(describe)?.path(), &mut devices));
+            entries.extend(describe_directory(
+                directory.with_context(describe)?.path(),
+                &mut devices,
+            )?);
         }
-        let state_entries: Vec<_> =
-            self.state.list_directories()?.into_iter().filter_map(describe_state).collect();
+        let mut state_entries = Vec::new();
+        for path in self.state.list_directories()? {
+            state_entries.extend(describe_state(path)?);
+        }
         let has_state = |device: &ConnectedDevice| {
             let identifier = Some(&device.backend_identifier);
             state_entries.iter().any(|it| it.backend_identifier.as_ref() == identifier)
@@ -211,13 +215,13 @@ impl Inventory {
     /// Removes the unused state directories that belong to no entry, since they lack a valid record.
     fn remove_damaged_states(&self) -> Result<()> {
         let mut paths = self.state.list_directories()?;
-        paths.retain(|path| StateDirectory::read_record(path).is_err());
+        paths.retain(|path| matches!(StateDirectory::find_record(path), Ok(None)));
         let mut states = paths.iter().filter_map(|path| StateDirectory::try_lock(path).ok()?);
         states.try_for_each(StateDirectory::remove)
     }
 
     async fn free_entry(&self, entry: &Entry, is_forced: bool) -> Result<()> {
-        let lock_directory = |path| lock_if_unused(path).ok_or(HostError::GatewayRestarted);
+        let lock_directory = |path| lock_if_unused(path)?.ok_or(HostError::GatewayRestarted);
         let _lock = entry.directory.as_deref().map(lock_directory).transpose()?;
         let lock_state =
             |path: &PathBuf| StateDirectory::try_lock(path)?.ok_or(HostError::GatewayRestarted);
@@ -245,13 +249,16 @@ impl Inventory {
 }
 
 /// Takes the gateway's device out of `devices`.
-fn describe_directory(directory: PathBuf, devices: &mut Vec<ConnectedDevice>) -> Option<Entry> {
-    let status = GatewayStatus::read_from(&directory)?;
+fn describe_directory(
+    directory: PathBuf,
+    devices: &mut Vec<ConnectedDevice>,
+) -> Result<Option<Entry>> {
+    let Some(status) = GatewayStatus::read_from(&directory) else { return Ok(None) };
     let is_device = status.path.parse::<DevicePath>().is_ok();
     let device_index = devices.iter().position(|device| status.has_device(device));
-    Some(Entry {
+    Ok(Some(Entry {
         target: status.target.clone(),
-        state: EntryState::from_liveness(is_status_in_use(&directory)),
+        state: EntryState::from_liveness(is_status_in_use(&directory)?),
         device: is_device.then(|| status.path.clone()),
         socket: (!is_device).then(|| status.path.clone()),
         directory: Some(directory),
@@ -259,22 +266,25 @@ fn describe_directory(directory: PathBuf, devices: &mut Vec<ConnectedDevice>) ->
         attachment: get_attachment(status.export),
         status: Some(status),
         ..Entry::default()
-    })
+    }))
 }
 
-fn describe_state(path: PathBuf) -> Option<Entry> {
-    let StateRecord { target, socket, device, gateway, .. } =
-        StateDirectory::read_record(&path).ok()?;
-    Some(Entry {
+fn describe_state(path: PathBuf) -> Result<Option<Entry>> {
+    let Some(record) = StateDirectory::find_record(&path)? else { return Ok(None) };
+    let Some(is_in_use) = ignore_removal(&path, StateDirectory::is_in_use(&path))? else {
+        return Ok(None);
+    };
+    let StateRecord { target, socket, device, gateway, .. } = record;
+    Ok(Some(Entry {
         target,
-        state: EntryState::from_liveness(StateDirectory::is_in_use(&path).ok()?),
+        state: EntryState::from_liveness(is_in_use),
         device: device.as_ref().map(|device| device.get_path().to_string()),
         backend_identifier: device.map(|device| device.backend_identifier),
         socket: socket.map(|socket| socket.display().to_string()),
         attachment: gateway.and_then(|gateway| get_attachment(gateway.export)),
         state_paths: vec![path],
         ..Entry::default()
-    })
+    }))
 }
 
 fn get_attachment(export: Export) -> Option<AttachmentId> {

@@ -48,6 +48,16 @@ impl StateRoot {
         })
     }
 
+    /// Returns the directories and the valid records of `target`.
+    pub fn list_records(&self, target: &str) -> Result<Vec<(PathBuf, StateRecord)>> {
+        let mut records = Vec::new();
+        for path in self.list_candidates(target)? {
+            let record = StateDirectory::find_record(&path)?.filter(|it| it.target == target);
+            records.extend(record.map(|record| (path, record)));
+        }
+        Ok(records)
+    }
+
     pub fn list_agent_directories(&self) -> Result<Vec<PathBuf>> {
         self.list_matches(|name| name.starts_with("agent-"))
     }
@@ -185,6 +195,14 @@ pub struct StateRecord {
     pub starting_attachment: Option<AttachmentId>,
 }
 
+impl StateRecord {
+    /// Returns `device` unless its configuration has ended.
+    pub fn find_configured_device(&self) -> Result<Option<&DeviceIdentity>> {
+        let Some(device) = &self.device else { return Ok(None) };
+        Ok(device.is_configured()?.then_some(device))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MountNamespace {
     /// Not unique over time: the kernel gives that of an ended namespace to the next one.
@@ -227,9 +245,16 @@ impl StateDirectory {
     }
 
     fn try_lock_unless_reloading(path: &Path) -> Result<Option<Self>> {
-        let is_locked = |file: File| file.try_lock().is_err();
-        let is_reloading = || File::open(path.join(WRITES_FILE_NAME)).is_ok_and(is_locked);
-        Ok(Self::try_lock_after_reload(path)?.filter(|_| !is_reloading()))
+        let Some(directory) = Self::try_lock_after_reload(path)? else { return Ok(None) };
+        let writes_path = path.join(WRITES_FILE_NAME);
+        let is_reloading = match File::open(&writes_path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => false,
+            result => result
+                .with_context(|| format!("cannot open {}", writes_path.display()))?
+                .try_lock()
+                .is_err(),
+        };
+        Ok((!is_reloading).then_some(directory))
     }
 
     /// Returns a lock that can be held across `exec`. That of the directory cannot, since a released
@@ -259,10 +284,31 @@ impl StateDirectory {
     pub fn read_record(path: &Path) -> io::Result<StateRecord> {
         let mut record: StateRecord =
             serde_json::from_slice(&fs::read(path.join(RECORD_FILE_NAME))?)?;
-        if let Some(identity) = record.pending_device.take().and_then(|it| it.find_device()) {
+        if let Some(pending) = record.pending_device.take()
+            && let Some(identity) = pending.find_device().map_err(io::Error::other)?
+        {
             record.device = Some(identity);
         }
         Ok(record)
+    }
+
+    /// Returns `None` if the record is missing or damaged. Any other error, such as `EMFILE`, may hide
+    /// the record of retained writes.
+    pub fn find_record(path: &Path) -> Result<Option<StateRecord>> {
+        use io::ErrorKind::{InvalidData, NotADirectory, NotFound, UnexpectedEof};
+        match Self::read_record(path) {
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    NotFound | NotADirectory | InvalidData | UnexpectedEof
+                ) =>
+            {
+                Ok(None)
+            }
+            result => result
+                .map(Some)
+                .with_context(|| format!("cannot read the record in {}", path.display())),
+        }
     }
 
     pub fn write_record(&self, record: &StateRecord) -> Result<()> {
@@ -288,6 +334,14 @@ impl StateDirectory {
     pub fn remove(self) -> Result<()> {
         fs::remove_dir_all(&self.path)
             .with_context(|| format!("cannot remove {}", self.path.display()))
+    }
+}
+
+/// Returns `None` if `result` is an error because the state directory `path` has been removed.
+pub fn ignore_removal<T>(path: &Path, result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(_) if matches!(path.try_exists(), Ok(false)) => Ok(None),
+        result => result.map(Some),
     }
 }
 

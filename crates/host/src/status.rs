@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::json_file::{read_json_file, replace_json_file};
 use super::probe_lock::run_with_probe_lock;
+use crate::error::{IoContext, Result};
 
 const FILE_NAME: &str = "status.json";
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
@@ -54,17 +55,22 @@ pub fn get_status_directory(parent_directory: &Path, path: &str) -> PathBuf {
 }
 
 /// Returns an exclusive lock, or `None` if a gateway uses `directory`.
-pub fn lock_if_unused(directory: &Path) -> Option<File> {
+pub fn lock_if_unused(directory: &Path) -> Result<Option<File>> {
     run_with_probe_lock(directory, || try_lock_directory(directory))
 }
 
 /// Like [`lock_if_unused`], but no other attempt sees its lock.
-pub fn is_status_in_use(directory: &Path) -> bool {
-    run_with_probe_lock(directory, || try_lock_directory(directory).is_none())
+pub fn is_status_in_use(directory: &Path) -> Result<bool> {
+    run_with_probe_lock(directory, || try_lock_directory(directory).map(|it| it.is_none()))
 }
 
-fn try_lock_directory(directory: &Path) -> Option<File> {
-    File::open(directory).ok().filter(|file| file.try_lock().is_ok())
+fn try_lock_directory(directory: &Path) -> Result<Option<File>> {
+    let file = match File::open(directory) {
+        // Only the holder of its lock removes it.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result.with_context(|| format!("cannot open {}", directory.display()))?,
+    };
+    Ok(file.try_lock().is_ok().then_some(file))
 }
 
 /// Keeps a gateway's status current, and removes it when it is dropped.

@@ -18,7 +18,7 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout_at;
 
 use super::device_path::DevicePath;
-use super::error::{DeviceError, describe_error};
+use super::error::{DeviceError, describe_error, ignore_absence};
 use super::idle_monitor::start_idle_monitor;
 use super::netlink::{ConnectParameters, NbdNetlink};
 use super::request_load::{RequestLoad, is_resize_blocking};
@@ -60,6 +60,10 @@ const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 3600);
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const DRAIN_WARNING_POLL_COUNT: u64 = 200;
+
+/// How long an operation other than the write-back waits for free descriptors, processes or memory.
+const RESOURCE_TIMEOUT: Duration = Duration::from_secs(10);
+const RESOURCE_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 const BUSY_RETRY_COUNT: usize = 10;
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -269,10 +273,14 @@ impl PendingDevice {
         Self { backend_identifier: format!("snapdisk:{target}:{number:016x}"), sector_size }
     }
 
-    pub(super) fn match_device(&self, path: DevicePath) -> Option<DeviceIdentity> {
+    pub(super) fn match_device(
+        &self,
+        path: DevicePath,
+        identifier: &str,
+    ) -> Option<DeviceIdentity> {
         let Self { backend_identifier, sector_size } = self.clone();
         Some(DeviceIdentity { path, backend_identifier, sector_size })
-            .filter(DeviceIdentity::is_configured)
+            .filter(|it| it.backend_identifier == identifier)
     }
 }
 
@@ -289,8 +297,13 @@ impl DeviceIdentity {
         self.path
     }
 
-    pub fn is_configured(&self) -> bool {
-        read_backend_identifier(self.path).as_ref() == Some(&self.backend_identifier)
+    pub fn is_configured(&self) -> Result<bool, DeviceError> {
+        Ok(read_backend_identifier(self.path)?.as_ref() == Some(&self.backend_identifier))
+    }
+
+    /// Returns false only if the configuration is known to have ended.
+    fn may_be_configured(&self) -> bool {
+        self.is_configured().unwrap_or(true)
     }
 }
 
@@ -392,7 +405,7 @@ impl DeviceConnection {
             }
             self.task = None;
             // A reply fails once the driver has sent DISC, which can end the task before it reads that.
-            if self.tracker.drain_until_disconnect(&self.socket) || !identity.is_configured() {
+            if self.tracker.drain_until_disconnect(&self.socket) || !identity.may_be_configured() {
                 return Ok(());
             }
             let path = identity.path;
@@ -620,7 +633,7 @@ impl Device {
                 result = &mut run => return result,
             }
         }
-        reconnect_error.take().filter(|_| identity.is_configured()).map_or(Ok(()), Err)
+        reconnect_error.take().filter(|_| identity.may_be_configured()).map_or(Ok(()), Err)
     }
 
     /// Fails the device's remaining requests. It can be used again once it has been unmounted.
@@ -631,7 +644,7 @@ impl Device {
         create_command: CommandFactory,
     ) -> Result<(), DeviceError> {
         let path = self.identity.path;
-        if read_backend_identifier(path).is_none() {
+        if matches!(read_backend_identifier(path), Ok(None)) {
             reset_request_timeout(path.index);
         }
         if !is_draining {
@@ -661,12 +674,36 @@ pub enum DeviceOperation {
 /// Returns a command whose process calls `run_device_operation` with these arguments.
 pub type CommandFactory = fn(&DeviceIdentity, DeviceOperation) -> Command;
 
+/// Waits while the process is at a resource limit. The write-back has no timeout, since the detach
+/// that follows it discards the kernel's caches. Its caller can abandon it.
 async fn run_in_child_process(
     create_command: CommandFactory,
     identity: &DeviceIdentity,
     operation: DeviceOperation,
 ) -> Result<(), DeviceError> {
-    if !identity.is_configured() {
+    let (start, mut has_warned) = (Instant::now(), false);
+    loop {
+        let result = try_run_in_child_process(create_command, identity, &operation).await;
+        let may_retry =
+            matches!(operation, DeviceOperation::WriteBack) || start.elapsed() < RESOURCE_TIMEOUT;
+        match result {
+            Err(error) if may_retry && error.is_resource_exhausted() => {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!(path = %identity.path, "waiting for free resources: {error}");
+                }
+                tokio::time::sleep(RESOURCE_RETRY_DELAY).await;
+            }
+            result => return result,
+        }
+    }
+}
+
+async fn try_run_in_child_process(
+    create_command: CommandFactory,
+    identity: &DeviceIdentity,
+    operation: &DeviceOperation,
+) -> Result<(), DeviceError> {
+    if !identity.is_configured()? {
         return Ok(());
     }
     let mut command = create_command(identity, operation.clone());
@@ -716,7 +753,10 @@ fn connect_when_closed(
     netlink.connect(parameters)
 }
 
-pub(super) fn read_backend_identifier(path: DevicePath) -> Option<String> {
-    let identifier = fs::read_to_string(format!("/sys/block/nbd{}/backend", path.index)).ok()?;
-    Some(identifier.trim_end().to_owned())
+/// Returns `None` only if the device has no configuration.
+pub(super) fn read_backend_identifier(path: DevicePath) -> Result<Option<String>, DeviceError> {
+    let identifier =
+        ignore_absence(fs::read_to_string(format!("/sys/block/nbd{}/backend", path.index)))
+            .map_err(describe_error("reading the device's backend identifier"))?;
+    Ok(identifier.map(|it| it.trim_end().to_owned()))
 }

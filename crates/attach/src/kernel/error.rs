@@ -78,6 +78,26 @@ pub enum DeviceError {
     System { operation: &'static str, cause: io::Error },
 }
 
+impl DeviceError {
+    /// Reports whether a limit on descriptors, processes or memory has caused the error.
+    pub(super) fn is_resource_exhausted(&self) -> bool {
+        let Self::System { cause, .. } = self else { return false };
+        matches!(
+            Errno::from_io_error(cause),
+            Some(Errno::MFILE | Errno::NFILE | Errno::AGAIN | Errno::NOMEM)
+        )
+    }
+}
+
+/// Returns `None` if the sysfs file of `result` does not exist, or has been removed since its `open`.
+/// Any other error, such as `EMFILE`, proves nothing about the file.
+pub(super) fn ignore_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result.as_ref().err().and_then(Errno::from_io_error) {
+        Some(Errno::NOENT | Errno::NODEV) => Ok(None),
+        _ => result.map(Some),
+    }
+}
+
 pub(super) fn describe_error(operation: &'static str) -> impl Fn(io::Error) -> DeviceError {
     move |cause| match Errno::from_io_error(&cause) {
         Some(Errno::PERM) => DeviceError::PermissionDenied,

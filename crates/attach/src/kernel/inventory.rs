@@ -1,6 +1,5 @@
 //! The devices that gateways have connected on this host, whether or not those still run.
 
-use std::fs;
 use std::io;
 use std::sync::mpsc;
 use std::time::Duration;
@@ -11,7 +10,7 @@ use super::device::{DeviceIdentity, Driver, PendingDevice, read_backend_identifi
 use super::device_node::open_device;
 use super::device_path::DevicePath;
 use super::error::{DeviceError, describe_error};
-use super::write_back::{LoopUse, detect_loop_use};
+use super::write_back::{LoopUse, detect_loop_use, get_device_name, list_directory};
 
 /// The first open after a connect or a resize scans the partitions, which waits for the dead gateway
 /// until the disconnect. With `O_EXCL`, the open of a mounted device fails before that scan.
@@ -28,20 +27,30 @@ pub struct ConnectedDevice {
 }
 
 /// Needs no privilege. The devices of other programs are not listed.
-pub fn list_connected_devices() -> Vec<ConnectedDevice> {
-    let describe_device = |entry: fs::DirEntry| {
-        let path = format!("/dev/{}", entry.file_name().display()).parse().ok()?;
-        let backend_identifier = read_backend_identifier(path)?;
-        let target = backend_identifier.strip_prefix("snapdisk:")?.split([':', '+']).next()?;
-        Some(ConnectedDevice { path, target: target.to_owned(), backend_identifier })
+pub fn list_connected_devices() -> Result<Vec<ConnectedDevice>, DeviceError> {
+    let directories = match list_directory("/sys/block".as_ref()) {
+        // A sandbox that denies access to sysfs can use only sockets.
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Vec::new(),
+        result => result.map_err(describe_error("listing /sys/block"))?,
     };
-    fs::read_dir("/sys/block").into_iter().flatten().flatten().filter_map(describe_device).collect()
+    let mut devices = Vec::new();
+    for directory in directories {
+        if let Ok(path) = format!("/dev/{}", get_device_name(&directory)).parse()
+            && let Some(backend_identifier) = read_backend_identifier(path)?
+            && let Some(suffix) = backend_identifier.strip_prefix("snapdisk:")
+            && let Some(target) = suffix.split([':', '+']).next().map(str::to_owned)
+        {
+            devices.push(ConnectedDevice { path, target, backend_identifier });
+        }
+    }
+    Ok(devices)
 }
 
 impl PendingDevice {
     /// Returns the device that the driver has connected for it.
-    pub fn find_device(&self) -> Option<DeviceIdentity> {
-        list_connected_devices().iter().find_map(|device| self.match_device(device.path))
+    pub fn find_device(&self) -> Result<Option<DeviceIdentity>, DeviceError> {
+        let devices = list_connected_devices()?;
+        Ok(devices.iter().find_map(|it| self.match_device(it.path, &it.backend_identifier)))
     }
 }
 
@@ -85,7 +94,7 @@ impl Driver {
             io::ErrorKind::ResourceBusy => DeviceError::Mounted(path),
             _ => describe_error("opening the device")(cause),
         })?;
-        if read_backend_identifier(path).as_deref() == Some(backend_identifier) {
+        if read_backend_identifier(path)?.as_deref() == Some(backend_identifier) {
             self.disconnect_device(path).await?;
         }
         Ok(())

@@ -53,7 +53,7 @@ pub async fn run_device_operation(
     // While the device is open, the driver does not reassign it.
     let device = open_device(&path.get_name(), OFlags::empty())
         .map_err(describe_error("opening the device"));
-    if !identity.is_configured() {
+    if !identity.is_configured()? {
         return Ok(());
     }
     run(&device?, &path.get_name()).map_err(describe_error(ioctl_name))
@@ -63,7 +63,7 @@ pub async fn run_device_operation(
 #[allow(unsafe_code)]
 fn complete_partition_scan(device: &File, name: &str) -> io::Result<()> {
     let max_part = fs::read_to_string("/sys/module/nbd/parameters/max_part");
-    if max_part.is_ok_and(|it| it.trim() == "0") && list_partitions(name).next().is_some() {
+    if max_part.is_ok_and(|it| it.trim() == "0") && !list_partitions(name)?.is_empty() {
         // SAFETY: BLKRRPART takes no argument, and accesses no memory of this process.
         unsafe { ioctl(device, NoArg::<REREAD_PARTITIONS>::new()) }?;
     }

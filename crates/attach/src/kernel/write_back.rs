@@ -22,6 +22,7 @@ use rustix::mount::{
 };
 
 use super::device_node::{find_device_node, open_device, read_device_number};
+use super::error::ignore_absence;
 
 /// `BLKFLSBUF` of `<linux/fs.h>`.
 const FLUSH_BUFFERS: Opcode = opcode::none(0x12, 97);
@@ -67,10 +68,10 @@ pub(super) fn write_back_device(
     for _ in inaccessible.iter().filter(|it| is_writable(it)).take(MAX_NESTING_DEPTH) {
         sync_all_devices();
     }
-    let stack = list_stack(name, &loop_devices);
+    let stack = list_stack(name, &loop_devices)?;
     let mut result = Ok(());
     if stack.iter().any(|name| is_claimed(name)) {
-        let mut candidates = list_anonymous_stacks(&loop_devices);
+        let mut candidates = list_anonymous_stacks(&loop_devices)?;
         // They can also write to each other. Each pass completes one level.
         for _ in 0..candidates.len().min(MAX_NESTING_DEPTH) {
             candidates.retain(|stack| {
@@ -93,8 +94,10 @@ fn is_claimed(name: &str) -> bool {
     open_device(name, OFlags::EXCL).is_err()
 }
 
+/// In doubt, the device counts as writable.
 fn is_writable(directory: &Path) -> bool {
-    fs::read(directory.join("ro")).is_ok_and(|text| text.starts_with(b"0"))
+    let attribute = ignore_absence(fs::read(directory.join("ro")));
+    attribute.map_or(true, |text| text.is_some_and(|it| it.starts_with(b"0")))
 }
 
 /// `sync` writes the filesystems before the caches of block devices, so only a second call covers a
@@ -106,7 +109,7 @@ fn sync_all_devices() {
 
 /// The files of btrfs, overlayfs and FUSE have anonymous device numbers, so a writable loop device on
 /// such a file may write to any device.
-fn list_anonymous_stacks(loop_devices: &[(PathBuf, LoopStatus)]) -> Vec<Vec<String>> {
+fn list_anonymous_stacks(loop_devices: &[(PathBuf, LoopStatus)]) -> io::Result<Vec<Vec<String>>> {
     let candidates = loop_devices.iter().filter(|(directory, status)| {
         is_writable(directory) && status.backing_device == 0 && major(status.filesystem_device) == 0
     });
@@ -152,57 +155,66 @@ pub(super) enum LoopUse {
 /// Reports whether the device `name`, or one of its partitions, backs a loop device.
 pub(super) fn detect_loop_use(name: &str) -> io::Result<LoopUse> {
     let LoopDevices { statuses, inaccessible } = list_loop_devices()?;
-    let mut names = list_partitions(name).map(|it| get_device_name(&it)).chain([name.to_owned()]);
-    if names.any(|name| !find_upper_loop_devices(&name, &statuses).is_empty()) {
-        return Ok(LoopUse::Used);
+    for name in list_partitions(name)?.iter().map(|it| get_device_name(it)).chain([name.into()]) {
+        if !find_upper_loop_devices(&name, &statuses)?.is_empty() {
+            return Ok(LoopUse::Used);
+        }
     }
     Ok(inaccessible.first().map_or(LoopUse::Unused, |it| LoopUse::Unknown(get_device_name(it))))
 }
 
 /// Returns the sysfs directories of the partitions of the device `name`.
-pub(super) fn list_partitions(name: &str) -> impl Iterator<Item = PathBuf> + use<> {
+pub(super) fn list_partitions(name: &str) -> io::Result<Vec<PathBuf>> {
     let directory = Path::new("/sys/class/block").join(name);
-    list_directory(&directory).filter(|path| path.join("partition").exists())
+    Ok(list_directory(&directory)?.into_iter().filter(|it| it.join("partition").exists()).collect())
 }
 
-fn get_device_name(path: &Path) -> String {
+pub(super) fn get_device_name(path: &Path) -> String {
     path.file_name().unwrap_or_default().to_string_lossy().into_owned()
 }
 
-fn find_upper_loop_devices(name: &str, loop_devices: &[(PathBuf, LoopStatus)]) -> Vec<PathBuf> {
-    let device_number = read_device_number(name);
+fn find_upper_loop_devices(
+    name: &str,
+    loop_devices: &[(PathBuf, LoopStatus)],
+) -> io::Result<Vec<PathBuf>> {
+    let device_number = ignore_absence(read_device_number(name))?;
     let directories = loop_devices.iter().filter_map(|(directory, status)| {
         let lower_devices = [status.filesystem_device, status.backing_device];
-        lower_devices.contains(device_number.as_ref().ok()?).then(|| directory.clone())
+        lower_devices.contains(&device_number?).then(|| directory.clone())
     });
-    directories.collect()
+    Ok(directories.collect())
 }
 
 /// Returns the device `name`, after the devices that are known to write to it.
-fn list_stack(name: &str, loop_devices: &[(PathBuf, LoopStatus)]) -> Vec<String> {
-    let holders = list_directory(&Path::new("/sys/class/block").join(name).join("holders"));
+fn list_stack(name: &str, loop_devices: &[(PathBuf, LoopStatus)]) -> io::Result<Vec<String>> {
+    let holders = list_directory(&Path::new("/sys/class/block").join(name).join("holders"))?;
     let upper_devices =
-        list_partitions(name).chain(holders).chain(find_upper_loop_devices(name, loop_devices));
-    let upper_stacks = upper_devices.flat_map(|it| list_stack(&get_device_name(&it), loop_devices));
-    upper_stacks.chain([name.to_owned()]).collect()
+        [list_partitions(name)?, holders, find_upper_loop_devices(name, loop_devices)?];
+    let mut stack = Vec::new();
+    for directory in upper_devices.concat() {
+        stack.extend(list_stack(&get_device_name(&directory), loop_devices)?);
+    }
+    stack.push(name.to_owned());
+    Ok(stack)
 }
 
 /// Writes back the cache of the device `name`, and the filesystem that is mounted directly on it.
 pub(super) fn flush_device(name: &str) -> io::Result<()> {
     let Ok(device) = open_device(name, OFlags::empty()) else {
         // A device that has been removed has no cache.
-        if read_device_number(name).is_ok() {
+        if !matches!(ignore_absence(read_device_number(name)), Ok(None)) {
             sync_all_devices();
         }
         return Ok(());
     };
     // The kernel does not associate a btrfs superblock with its devices, so BLKFLSBUF skips it.
-    let mut filesystems = list_directory(Path::new("/sys/fs/btrfs")).map(|it| it.join("devices"));
+    let mut filesystems =
+        list_directory(Path::new("/sys/fs/btrfs"))?.into_iter().map(|it| it.join("devices"));
     let devices_directory = filesystems.find(|it| it.join(name).exists());
     let synced = devices_directory.map_or(Ok(()), |it| write_back_btrfs(name, &it));
     let mut result = synced.and(flush_buffers(&device));
     // BLKFLSBUF sends no FLUSH, which a holder such as a thin volume needs to commit its metadata.
-    if list_directory(&Path::new("/sys/class/block").join(name).join("slaves")).next().is_some() {
+    if !list_directory(&Path::new("/sys/class/block").join(name).join("slaves"))?.is_empty() {
         result = result.and(device.sync_all());
     }
     result.map_err(|error| io::Error::new(error.kind(), format!("/dev/{name}: {error}")))
@@ -255,8 +267,9 @@ fn open_btrfs_mount(
 }
 
 /// A missing directory has no entries.
-fn list_directory(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
-    fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path())
+pub(super) fn list_directory(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let paths = fs::read_dir(directory).and_then(|it| it.map(|entry| Ok(entry?.path())).collect());
+    Ok(ignore_absence(paths)?.unwrap_or_default())
 }
 
 #[allow(unsafe_code)]
@@ -269,7 +282,8 @@ fn flush_buffers(device: &File) -> io::Result<()> {
 /// stalled.
 fn list_loop_devices() -> io::Result<LoopDevices> {
     let (sender, receiver) = mpsc::sync_channel(0);
-    for directory in list_directory(Path::new("/sys/block")).filter(|it| it.join("loop").exists()) {
+    let directories = list_directory(Path::new("/sys/block"))?;
+    for directory in directories.into_iter().filter(|it| it.join("loop").exists()) {
         let sender = sender.clone();
         std::thread::Builder::new().spawn(move || {
             let device = open_device(&get_device_name(&directory), OFlags::empty());

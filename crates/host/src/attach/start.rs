@@ -74,11 +74,12 @@ impl Attachment<'_> {
         if !self.saved.is_same_endpoint {
             return Ok(());
         }
+        let device_path = self.saved.record.find_configured_device()?.map(|it| it.get_path());
         tracing::warn!("cannot resume the previous attachment: {cause}");
-        self.saved.record.gateway = None;
+        (self.saved.record.gateway, self.saved.record.device) = (None, None);
         // Its filesystem relies on writes that may be lost.
-        if let Some(device) = self.saved.record.device.take().filter(|it| it.is_configured()) {
-            Driver::open()?.disconnect_device(device.get_path()).await?;
+        if let Some(path) = device_path {
+            Driver::open()?.disconnect_device(path).await?;
         }
         Ok(())
     }
@@ -138,7 +139,7 @@ impl Attachment<'_> {
         // A reload, and an agent's restart, can only mean the snapshot that they have served.
         let is_new_command = !self.is_reloaded && self.supervisor.may_attach();
         if self.options.target.snapshot.is_some() && is_new_command {
-            let has_device = self.saved.record.device.as_ref().is_some_and(|it| it.is_configured());
+            let has_device = self.saved.record.find_configured_device()?.is_some();
             check_snapshot_name(&gateway, has_device).await?;
         }
         Ok(Some(gateway))

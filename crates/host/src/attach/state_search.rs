@@ -11,7 +11,7 @@ use crate::error::{HostError, IoContext, Result};
 use crate::identity::read_boot_id;
 use crate::reload::is_gateway_alive;
 use crate::socket_file::resolve_socket_path;
-use crate::state::{StateDirectory, StateRecord};
+use crate::state::{StateDirectory, StateRecord, ignore_removal};
 use crate::supervisor::Inheritance;
 
 /// Other commands hold a lock for a moment, and a killed process holds its own until it has exited.
@@ -62,21 +62,14 @@ pub async fn find_dead_attachment(
     skipped_paths: &[PathBuf],
 ) -> Result<Option<(StateDirectory, StateRecord)>> {
     let ends_attachment = options.is_forced && options.target.snapshot.is_none();
-    let select_path = |path: PathBuf| {
-        let saved = StateDirectory::read_record(&path).ok()?;
+    let select_path = |(path, saved): (PathBuf, StateRecord)| {
         let is_other_endpoint = !is_same_endpoint(options, &saved);
-        let is_selected = saved.target == expected.target
-            && (ends_attachment || !is_other_endpoint)
-            && !skipped_paths.contains(&path);
+        let is_selected = (ends_attachment || !is_other_endpoint) && !skipped_paths.contains(&path);
         let is_incoming = saved.gateway.is_some_and(|state| state.handover_source.is_some());
         is_selected.then_some(((is_other_endpoint, is_incoming), path))
     };
-    let mut candidates: Vec<_> = options
-        .state
-        .list_candidates(&expected.target)?
-        .into_iter()
-        .filter_map(select_path)
-        .collect();
+    let mut candidates: Vec<_> =
+        options.state.list_records(&expected.target)?.into_iter().filter_map(select_path).collect();
     candidates.sort_by_key(|(order, _)| *order);
     if options.device.is_none() && !options.is_ephemeral {
         check_unique_device(options, candidates.iter().map(|(_, path)| path.as_path()))?;
@@ -91,7 +84,7 @@ pub async fn find_dead_attachment(
             Err(_) => None,
         };
         let Some(directory) = directory else { continue };
-        let Ok(saved) = StateDirectory::read_record(&path) else { continue };
+        let Some(saved) = StateDirectory::find_record(&path)? else { continue };
         if saved.starting_attachment.is_some() && saved.boot_id == expected.boot_id {
             continue;
         }
@@ -113,7 +106,7 @@ pub async fn find_dead_attachment(
 /// Fails if `saved` has a snapshot's device of another sandbox. The command of a new sandbox equals
 /// that of a restarted one, and its detach would fail the mount of that device.
 fn check_same_sandbox(saved: &StateRecord, expected: &StateRecord) -> Result<()> {
-    if let Some(device) = saved.device.as_ref().filter(|device| device.is_configured())
+    if let Some(device) = saved.find_configured_device()?
         && let Some(namespace) = &saved.mount_namespace
         && !expected.mount_namespace.as_ref().is_some_and(|it| it.is_same_namespace(namespace))
     {
@@ -128,15 +121,18 @@ fn check_unique_device<'a>(
     options: &AttachOptions,
     paths: impl Iterator<Item = &'a Path>,
 ) -> Result<()> {
-    let read_dead_device = |path| {
-        let saved = StateDirectory::read_record(path).ok()?;
-        let device = saved.device.filter(|device| device.is_configured())?;
-        let is_dead = !StateDirectory::is_in_use(path).ok()?;
-        let state = saved.gateway?;
-        let export = if options.is_incoming { state.get_current_export() } else { state.export };
-        is_dead.then_some((export, device.get_path()))
-    };
-    let devices: Vec<_> = paths.filter_map(read_dead_device).collect();
+    let mut devices = Vec::new();
+    for path in paths {
+        if let Some(saved) = StateDirectory::find_record(path)?
+            && let Some(device) = saved.find_configured_device()?
+            && ignore_removal(path, StateDirectory::is_in_use(path))? == Some(false)
+            && let Some(state) = &saved.gateway
+        {
+            let export =
+                if options.is_incoming { state.get_current_export() } else { state.export };
+            devices.push((export, device.get_path()));
+        }
+    }
     for (index, (export, path)) in devices.iter().enumerate() {
         if let Some((_, other_path)) = devices[..index].iter().find(|(it, _)| it == export) {
             return Err(HostError::AmbiguousDevice(*other_path, *path));
@@ -151,13 +147,16 @@ pub fn lock_interrupted_starts(
 ) -> Result<Vec<(AttachmentId, StateDirectory)>> {
     let target = options.target.to_string();
     let boot_id = read_boot_id().with_context(|| "cannot read the kernel's boot_id".into())?;
-    let lock_start = |path: PathBuf| {
-        let directory = StateDirectory::try_lock(&path).ok()??;
-        let saved = StateDirectory::read_record(&path).ok()?;
-        let is_match = (&saved.target, &saved.boot_id) == (&target, &boot_id);
-        Some((saved.starting_attachment.filter(|_| is_match)?, directory))
-    };
-    Ok(options.state.list_candidates(&target)?.into_iter().filter_map(lock_start).collect())
+    let mut starts = Vec::new();
+    for path in options.state.list_candidates(&target)? {
+        if let Some(directory) = ignore_removal(&path, StateDirectory::try_lock(&path))?.flatten()
+            && let Some(saved) = StateDirectory::find_record(&path)?
+            && (&saved.target, &saved.boot_id) == (&target, &boot_id)
+        {
+            starts.extend(saved.starting_attachment.map(|attachment| (attachment, directory)));
+        }
+    }
+    Ok(starts)
 }
 
 /// Returns `None` if the gateway of `path` is alive, or has removed its state.

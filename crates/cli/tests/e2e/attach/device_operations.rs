@@ -2,7 +2,7 @@
 
 use super::device::GuestGateway;
 use super::start_cluster;
-use crate::harness::{Cluster, Guest};
+use crate::harness::{Cluster, Guest, connect_nbd};
 
 const ARGUMENTS: &str = "work --device /dev/nbd0 --sector-size 512";
 const BLOCK_MODULES: &str = "$TOOLS/usr/lib/uml/modules/*/kernel/drivers/block";
@@ -561,4 +561,26 @@ async fn reload_behind_a_stalled_read_fails_and_does_not_block_the_device() {
         )
         .await;
     gateway.terminate().await;
+}
+
+#[tokio::test]
+async fn detach_at_the_descriptor_limit_waits_for_the_write_back() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let gateway =
+        GuestGateway::attach_to_cluster(&guest, &cluster, "work --device /dev/nbd0").await;
+    // While the device is open, the write stays in the kernel's cache.
+    guest
+        .run_script(
+            "exec 3<>/dev/nbd0; echo saved >&3
+            prlimit --pid $(<gateway.pid) --nofile=3:; kill $(<gateway.pid)
+            until [[ -e gateway.exit ]] || grep -q 'waiting for free resources' gateway.log; do sleep 0.1; done
+            [[ -e gateway.exit ]] || prlimit --pid $(<gateway.pid) --nofile=1024:
+            until [[ -e gateway.exit ]]; do sleep 0.1; done",
+        )
+        .await;
+    let (exit_code, log) = gateway.wait_for_exit().await;
+    let client = connect_nbd(&cluster.servers[0], "work").await.unwrap();
+    assert_eq!(client.read(0, 5).await.unwrap(), "saved", "{log}");
+    assert_eq!(exit_code, 0, "{log}");
 }

@@ -144,7 +144,7 @@ async fn find_resumable_device(
     gateway: &NbdGateway,
     saved: &mut SavedState,
 ) -> Result<Option<DeviceIdentity>> {
-    let Some(identity) = saved.record.device.clone().filter(DeviceIdentity::is_configured) else {
+    let Some(identity) = saved.record.find_configured_device()?.cloned() else {
         return Ok(None);
     };
     let has_open_socket = saved.inheritance.as_ref().is_some_and(|it| !is_peer_closed(&it.socket));

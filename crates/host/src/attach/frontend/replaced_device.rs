@@ -17,7 +17,7 @@ pub(super) async fn free_replaced_device(
 ) -> Result<()> {
     let directory = get_status_directory(&records.get_status_path(), &path.to_string());
     let Some(status) = GatewayStatus::read_from(&directory) else { return Ok(()) };
-    let is_dead = !is_status_in_use(&directory);
+    let is_dead = !is_status_in_use(&directory)?;
     let is_replaced = match (status.export, export) {
         (Export::Volume { volume: previous, .. }, Export::Volume { volume, .. }) => {
             previous == volume
@@ -25,7 +25,7 @@ pub(super) async fn free_replaced_device(
         // The attachments of a snapshot do not end each other.
         (previous, _) => is_dead && previous == export,
     };
-    let devices = list_connected_devices();
+    let devices = list_connected_devices()?;
     let device = devices.iter().find(|it| status.has_device(it));
     let Some(device) = device.filter(|_| is_replaced) else { return Ok(()) };
     // A clone of the cluster has the same identifiers, so a running gateway keeps its mount. If it

@@ -254,3 +254,19 @@ async fn reload_with_an_expired_certificate_fails_and_the_gateway_continues() {
     cluster.run_cli("reload work").await.expect_failure("no server accepts --credentials");
     expect_chunk(&client, 0, 1).await;
 }
+
+#[tokio::test]
+async fn unreadable_record_is_neither_skipped_nor_freed() {
+    let mut cluster = start_cluster(1, "").await;
+    let attachment = kill_after_write(&mut cluster, "work --socket s").await;
+    let path = list_state_directories(&cluster)[0].join("record.json");
+    let original_path = path.with_extension("original");
+    // ELOOP stands for any error of `open`, such as EMFILE.
+    fs::rename(&path, &original_path).unwrap();
+    std::os::unix::fs::symlink("record.json", &path).unwrap();
+    for command in ["host free --all", "attach work --socket s --force"] {
+        cluster.run_cli(command).await.expect_failure("cannot read the record");
+    }
+    fs::rename(original_path, path).unwrap();
+    expect_resume(&cluster, "work --socket s", &attachment).await;
+}
