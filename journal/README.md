@@ -269,6 +269,7 @@ Each topic lists its basic designs first.
 - [A device without a resume did not resend its requests for a day](volatile-device-resent-no-request.md)
 - [A crash of its gateway failed the mount of a deleted snapshot](crash-failed-a-deleted-snapshots-mount.md)
 - [A detach at the descriptor limit skipped the kernel's write-back](descriptor-limit-skipped-the-write-back.md)
+- [`detach --force` did not end an expired attachment, and a reload revived it](detach-after-an-expiry.md)
 - [After a PUT that never committed, each DELETE of an agent waited 3 s](delete-after-an-uncommitted-put.md)
 - [A host's shutdown in a store outage took 15 to 23 minutes](shutdown-in-a-store-outage.md)
 

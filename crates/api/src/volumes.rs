@@ -30,6 +30,9 @@ pub struct VolumeInfo {
     /// The write-back export on the owner, or on the server that answered if there is no owner.
     pub uri: String,
     pub attachment: Option<AttachmentInfo>,
+    /// The `id` of an expired attachment, whose gateway may return until a detach names it.
+    #[serde(default)]
+    pub expired_attachment_id: Option<String>,
     /// The identifier of the volume that this one was forked from.
     pub origin_id: Option<String>,
     pub snapshot_count: u64,

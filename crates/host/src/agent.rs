@@ -96,8 +96,9 @@ impl Agent {
         &self.registry.directory
     }
 
-    /// Continues the attachments of the previous process, except those in `suspended_names`. It repeats
-    /// no `PUT` of a volume, whose caller may have attached it elsewhere or deleted it since.
+    /// Continues the attachments of the previous process, except failed ones and those in
+    /// `suspended_names`. It repeats no `PUT` of a volume, whose caller may have attached it elsewhere or
+    /// deleted it since.
     pub(crate) fn resume_attachments(
         self: &Arc<Self>,
         mut inheritances: BTreeMap<String, Inheritance>,
@@ -107,9 +108,12 @@ impl Agent {
             let name = registration.name.clone();
             let inheritance = inheritances.remove(&name);
             let phase = Phase::Resuming { has_inheritance: inheritance.is_some() };
-            let options = match suspended_names.contains(&name) {
-                true => Err(convert_error(&HostError::RepeatedPanic)),
-                false => self.create_options(&name, &registration.get_resume_request()),
+            let options = match &registration.failure {
+                Some(failure) => Err(failure.clone()),
+                None if suspended_names.contains(&name) => {
+                    Err(convert_error(&HostError::RepeatedPanic))
+                }
+                None => self.create_options(&name, &registration.get_resume_request()),
             };
             let slot = self.create_slot(registration, phase);
             self.slots.lock().insert(name, slot.clone());
@@ -310,9 +314,7 @@ impl Agent {
             let message = format!("socket {} belongs to attachment {owner}", socket.display());
             return Err(ApiError::new(ErrorCode::InUse, message));
         }
-        let (name, request) = (name.to_owned(), request.clone());
-        let registration =
-            Registration { name, request, report, is_detaching: false, has_ended_cleanly: false };
+        let registration = Registration { report, ..Registration::new(name, request.clone()) };
         self.registry.save_registration(&registration).map_err(|error| convert_error(&error))?;
         let slot = self.create_slot(registration.clone(), Phase::Attaching);
         slots.insert(registration.name, slot.clone());
@@ -333,13 +335,7 @@ impl Agent {
         if !has_start || slots.contains_key(&name) {
             return Ok(None);
         }
-        let registration = Registration {
-            name: name.clone(),
-            request,
-            report: None,
-            is_detaching: true,
-            has_ended_cleanly: false,
-        };
+        let registration = Registration { is_detaching: true, ..Registration::new(&name, request) };
         let slot = self.create_slot(registration, Phase::Resuming { has_inheritance: false });
         slots.insert(name, slot.clone());
         drop(slots);
@@ -396,7 +392,9 @@ impl Agent {
             || (registration.is_detaching && registration.is_snapshot());
         match result {
             Err(HostError::EndedBeforeResume) if is_clean => {}
-            result => result?,
+            result => {
+                result.inspect_err(|error| slot.record_failure(error, options.stall_timeout))?
+            }
         }
         if is_resuming && let Err(error) = self.free_endpoint(slot).await {
             tracing::warn!("{error}");

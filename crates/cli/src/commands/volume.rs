@@ -242,9 +242,11 @@ pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
 pub async fn run_detach(arguments: DetachArguments, options: &ClientOptions) -> Result<()> {
     let DetachArguments { name, force } = arguments;
     let client = options.create_client()?;
-    let message = match client.get_volume_without_space(&name).await?.attachment {
-        Some(attachment) => {
-            let request = DetachVolumeRequest { attachment_id: attachment.id, force };
+    let volume = client.get_volume_without_space(&name).await?;
+    // The gateway of an expired attachment must not return after this command either.
+    let message = match volume.attachment.map(|it| it.id).or(volume.expired_attachment_id) {
+        Some(attachment_id) => {
+            let request = DetachVolumeRequest { attachment_id, force };
             client.detach_volume(&name, &request).await?;
             format!("Detached {name}.")
         }

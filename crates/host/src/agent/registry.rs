@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use snapdisk_api::split_snapshot_name;
+use snapdisk_api::{ApiError, split_snapshot_name};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::request::AttachmentRequest;
@@ -30,9 +30,23 @@ pub struct Registration {
     /// A detach or a handover has saved all writes. Without it, a missing state proves nothing.
     #[serde(default)]
     pub has_ended_cleanly: bool,
+    /// The error with which the attachment has ended. Only a `PUT` resumes it, and no restart.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub failure: Option<ApiError>,
 }
 
 impl Registration {
+    pub fn new(name: &str, request: AttachmentRequest) -> Self {
+        Self {
+            name: name.to_owned(),
+            request,
+            report: None,
+            is_detaching: false,
+            has_ended_cleanly: false,
+            failure: None,
+        }
+    }
+
     /// Names the device that clients use, since other gateways may have left devices of one snapshot.
     pub fn get_resume_request(&self) -> AttachmentRequest {
         let device = self.report.as_ref().and_then(|report| report.device.clone());

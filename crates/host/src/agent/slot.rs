@@ -2,14 +2,16 @@
 
 use std::os::fd::BorrowedFd;
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use serde::Serialize;
 use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_attach::kernel::{CommandFactory, DeviceError};
-use snapdisk_attach::{GatewayStatistics, NbdGateway};
+use snapdisk_attach::{GatewayError, GatewayStatistics, NbdGateway};
 use snapdisk_runtime::Watch;
 
+use super::error_codes::convert_error;
 use super::registry::{Registration, Registry};
 use super::request::AttachmentRequest;
 use crate::error::{HostError, IoContext, Result};
@@ -160,6 +162,20 @@ impl Slot {
                 self.save_registration(&status.registration);
             }
         });
+    }
+
+    /// Keeps a restart from resuming the attachment. After a resume that has failed before the stall
+    /// timeout, its clients still wait, so the next restart repeats that resume.
+    pub fn record_failure(&self, error: &HostError, stall_timeout: Duration) {
+        use GatewayError::{AttachTimeout, Stalled};
+        let is_timeout = matches!(error.get_root_cause(), HostError::Gateway(AttachTimeout { timeout, .. } | Stalled { timeout, .. }) if *timeout >= stall_timeout);
+        let SlotStatus { registration, phase, .. } = &mut *self.status.lock();
+        let has_waiting_clients = matches!(phase, Phase::Resuming { .. }) && !is_timeout;
+        if registration.report.is_some() && !registration.has_ended_cleanly && !has_waiting_clients
+        {
+            registration.failure = Some(convert_error(error));
+            self.save_registration(registration);
+        }
     }
 
     pub async fn wait_until_ended(&self) -> Result<(), ApiError> {

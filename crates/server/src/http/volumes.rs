@@ -72,10 +72,13 @@ async fn get_volume(
         false => server.volumes.get_volume(&name).await?,
     };
     // The identifier is what proves that an attachment is a gateway's own.
-    if let Some((attachment, credentials)) = volume.attachment.as_mut().zip(credentials)
+    if let Some(credentials) = credentials
         && !grant.permits_volume(Access::Write, &name, volume.tenant.as_deref())
     {
-        attachment.id = credentials.compute_keyed_digest(&attachment.id);
+        let current_id = volume.attachment.as_mut().map(|attachment| &mut attachment.id);
+        for id in current_id.into_iter().chain(&mut volume.expired_attachment_id) {
+            *id = credentials.compute_keyed_digest(id);
+        }
     }
     Ok(Json(volume))
 }

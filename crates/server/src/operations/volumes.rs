@@ -285,6 +285,8 @@ impl VolumeOperations {
                 is_replay_pending: attachment.is_replay_pending,
                 gateway: None,
             }),
+            expired_attachment_id: (manifest.expired_attachment.as_ref())
+                .map(|expired| expired.get_id().to_string()),
             origin_id: manifest.origin.map(|origin| origin.volume.to_string()),
             snapshot_count: manifest.iterate_visible_snapshots().count() as u64,
             schedule: result.schedule.map(|Schedule { interval_seconds, retention_seconds }| {

@@ -1,6 +1,7 @@
 //! `snapdisk host serve`.
 
 mod devices;
+mod failed_attachments;
 mod interrupted_calls;
 mod isolation;
 mod logouts;

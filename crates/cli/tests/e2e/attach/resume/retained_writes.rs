@@ -270,3 +270,31 @@ async fn unreadable_record_is_neither_skipped_nor_freed() {
     fs::rename(original_path, path).unwrap();
     expect_resume(&cluster, "work --socket s", &attachment).await;
 }
+
+#[tokio::test]
+async fn detach_after_the_expiry_prevents_a_resume() {
+    let server_config = "write_back_delay = '1h'\nattachment_timeout = '2s'".to_owned();
+    let options = ClusterOptions {
+        server_count: 1,
+        has_credentials: true,
+        server_config,
+        ..Default::default()
+    };
+    let mut cluster = Cluster::start_with_options(options).await;
+    cluster.create_volume("work", 1 << 30).await;
+    let issue = "credentials issue host --authority pki/authority --attach-only";
+    cluster.run_cli(issue).await.expect_success();
+    kill_after_write(&mut cluster, "work --socket s").await;
+    let client = cluster.create_client();
+    wait_until("the attachment has expired", async || {
+        client.get_volume("work").await.unwrap().attachment.is_none()
+    })
+    .await;
+    let expired_id = client.get_volume("work").await.unwrap().expired_attachment_id;
+    let host_view = cluster.run_cli_json("volume show work --credentials pki/host").await;
+    cluster.run_cli("detach work --force").await.expect_success();
+    let successor = attach_volume(&cluster, "work --socket s").await;
+    expect_chunk(&successor.connect_client().await, 0, 0).await;
+    // The identifier would let a credential without write access continue the attachment.
+    assert_ne!(host_view["expired_attachment_id"].as_str().unwrap(), expired_id.unwrap());
+}
