@@ -29,7 +29,7 @@ pub use self::request::AttachmentRequest;
 pub(crate) use self::slot::DeviceSupport;
 pub use self::slot::{AttachmentInfo, AttachmentState};
 use self::slot::{Phase, Slot};
-use crate::attach::{AttachOptions, end_interrupted_starts, run_attachment};
+use crate::attach::{AttachOptions, end_interrupted_starts, is_same_endpoint, run_attachment};
 use crate::error::{HostError, IoContext, Result};
 use crate::inventory::Inventory;
 use crate::state::{StateDirectory, StateRecord, StateRoot};
@@ -282,6 +282,7 @@ impl Agent {
             let status = slot.status.lock();
             let existing = &status.registration;
             if matches!(status.phase, Phase::Ended(_)) {
+                self.check_retained_writes(name, &options)?;
                 report.clone_from(&existing.report);
             } else if existing.is_detaching {
                 return Ok(SlotSelection::Detaching(slot.clone()));
@@ -322,6 +323,24 @@ impl Agent {
         let result = self.start_thread(&slot, options, None);
         result.inspect_err(|error| self.end_attachment(&slot, Err(error.clone())))?;
         Ok(SlotSelection::Matching(slot))
+    }
+
+    /// Fails if the failed attachment `name` has retained writes that an attach with `options` would
+    /// neither resume nor save.
+    fn check_retained_writes(&self, name: &str, options: &AttachOptions) -> Result<(), ApiError> {
+        let mut records = self.list_own_records(name).map_err(|error| convert_error(&error))?;
+        records.retain(|saved| saved.gateway.is_some());
+        let is_resumed = records.iter().any(|saved| is_same_endpoint(options, saved));
+        let Some(saved) = records.first().filter(|_| !is_resumed && !options.is_forced) else {
+            return Ok(());
+        };
+        let location =
+            saved.get_location().map_or("a device".into(), |it| it.display().to_string());
+        let message = format!(
+            "{name} has failed on {location}, and may have retained writes: repeat its PUT to resume it, \
+             add \"force\": true to save them and attach again, or DELETE it with force=true to discard them"
+        );
+        Err(ApiError::new(ErrorCode::AlreadyExists, message))
     }
 
     /// Ends what the cluster may have committed for a `PUT` of `name` that has timed out. The slot, which
@@ -425,6 +444,12 @@ impl Agent {
         let discard = move || {
             runtime.block_on(agent.free_endpoint(&slot))?;
             let name = slot.status.lock().registration.name.clone();
+            // A refused `PUT` may have replaced the request that named the endpoint.
+            for saved in agent.list_own_records(&name)? {
+                let location = saved.get_location();
+                runtime
+                    .block_on(agent.config.inventory.free_attachment(&name, location.as_deref()))?;
+            }
             let mut slots = agent.slots.lock();
             if slots.get(&name).is_some_and(|it| Arc::ptr_eq(it, &slot)) {
                 agent.registry.remove_registration(&name);

@@ -32,6 +32,7 @@ pub(crate) use self::interrupted_start::end_interrupted_starts;
 pub use self::options::AttachOptions;
 pub(crate) use self::saved_state::PROBE_TIMEOUT;
 use self::saved_state::SavedState;
+pub(crate) use self::state_search::is_same_endpoint;
 use crate::error::{HostError, Result};
 use crate::reload::ReloadRequest;
 use crate::supervisor::{Inheritance, ReadyReport, Supervisor};

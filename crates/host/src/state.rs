@@ -196,6 +196,11 @@ pub struct StateRecord {
 }
 
 impl StateRecord {
+    /// Returns the path of the socket or device.
+    pub fn get_location(&self) -> Option<PathBuf> {
+        self.socket.clone().or_else(|| Some(self.device.as_ref()?.get_path().to_string().into()))
+    }
+
     /// Returns `device` unless its configuration has ended.
     pub fn find_configured_device(&self) -> Result<Option<&DeviceIdentity>> {
         let Some(device) = &self.device else { return Ok(None) };

@@ -1,11 +1,12 @@
 //! An agent's attachment that has failed with retained writes.
 
-use reqwest::Method;
+use reqwest::{Method, StatusCode};
+use serde_json::{Value, json};
 
-use super::Agent;
+use super::{Agent, connect_to_report, expect_error};
 use crate::attach::socket::{expect_chunk, write_chunk};
 use crate::attach::start_cluster;
-use crate::harness::Cluster;
+use crate::harness::{Cluster, wait_until};
 
 /// Leaves value 1 in chunk 0, in the state of the failed attachment `work` and nowhere else.
 async fn fail_after_write(cluster: &mut Cluster) -> Agent {
@@ -31,4 +32,36 @@ async fn only_a_put_resumes_a_failed_attachment() {
     expect_chunk(&agent.attach_and_connect("work").await, 0, 1).await;
     agent.restart().await;
     agent.wait_for_state("work", "running").await;
+}
+
+async fn put_with_socket(agent: &Agent, socket: &str, is_forced: bool) -> (StatusCode, Value) {
+    let body = json!({ "socket": agent.directory.join(socket), "force": is_forced });
+    agent.send_request(Method::PUT, "/work", &body.to_string()).await
+}
+
+#[tokio::test]
+async fn put_with_another_socket_does_not_skip_the_retained_writes() {
+    let mut cluster = start_cluster(1, "attachment_timeout = '2s'").await;
+    let agent = fail_after_write(&mut cluster).await;
+    wait_until("the attachment has expired", async || {
+        cluster.run_cli_json("volume show work").await["attachment"].is_null()
+    })
+    .await;
+    expect_error(
+        put_with_socket(&agent, "other", false).await,
+        "already_exists",
+        "retained writes",
+    );
+    let report = put_with_socket(&agent, "other", true).await.1;
+    expect_chunk(&connect_to_report(&report).await, 0, 1).await;
+}
+
+#[tokio::test]
+async fn forced_delete_discards_the_retained_writes_after_a_refused_put() {
+    let mut cluster = start_cluster(1, "").await;
+    let agent = fail_after_write(&mut cluster).await;
+    expect_error(put_with_socket(&agent, "missing/a", true).await, "invalid_argument", "missing/a");
+    agent.expect_detach("/work?force=true").await;
+    let report = put_with_socket(&agent, "work", true).await.1;
+    expect_chunk(&connect_to_report(&report).await, 0, 0).await;
 }
