@@ -80,7 +80,7 @@ impl Agent {
                 Registry::open(&config.inventory.state, listen_path, is_reloaded).await?,
             ),
             config,
-            executors: Executors::start().with_context(|| "cannot start a thread".into())?,
+            executors: Executors::start().await.with_context(|| "cannot start a thread".into())?,
             device_support,
             slots: Mutex::default(),
             is_stopping: AtomicBool::new(false),
@@ -440,7 +440,8 @@ impl Agent {
 
     /// Frees the device, socket and retained writes of the failed attachment `slot`.
     async fn discard_attachment(self: &Arc<Self>, slot: Arc<Slot>) -> Result<(), ApiError> {
-        let (agent, runtime) = (self.clone(), tokio::runtime::Handle::current());
+        // At the limit on threads, a nested blocking task of the same runtime would wait for `discard`.
+        let (agent, runtime) = (self.clone(), self.executors.select_executor());
         let discard = move || {
             runtime.block_on(agent.free_endpoint(&slot))?;
             let name = slot.status.lock().registration.name.clone();

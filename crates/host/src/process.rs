@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use snapdisk_attach::kernel::{
     CommandFactory, DeviceError, DeviceIdentity, DeviceOperation, protect_from_memory_reclaim,
 };
+use snapdisk_runtime::system::reserve_gateway_threads;
 
 pub use self::agent::run_agent;
 pub use self::inheritance::get_dry_run_reply;
@@ -35,7 +36,9 @@ pub async fn run_only_attachment(
         state: &options.state,
         report_ready,
     };
-    run_attachment(options, &supervisor, inheritance::take_inheritance()?).await
+    let inheritance = inheritance::take_inheritance()?;
+    reserve_gateway_threads().await;
+    run_attachment(options, &supervisor, inheritance).await
 }
 
 struct ProcessSupervisor<'a> {

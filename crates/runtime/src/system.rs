@@ -16,4 +16,6 @@ pub use network::{SystemNetwork, create_unread_bytes_probe, set_send_timeout};
 pub use platform::create_runtime;
 pub use precise::create_precise_runtime;
 pub use process_exit::record_process_start;
-pub use thread_pools::{is_renewal_thread, reserve_threads};
+pub use thread_pools::{
+    is_renewal_thread, reserve_blocking_thread, reserve_gateway_threads, reserve_threads,
+};

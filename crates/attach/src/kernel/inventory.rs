@@ -87,7 +87,8 @@ impl Driver {
         };
         // While the device is open, the driver does not reassign it.
         let (sender, receiver) = mpsc::channel();
-        std::thread::spawn(move || drop(sender.send(open_device(&path.get_name(), flags))));
+        let open = move || drop(sender.send(open_device(&path.get_name(), flags)));
+        std::thread::Builder::new().spawn(open).map_err(describe_error("starting a thread"))?;
         let _file = receiver.recv_timeout(timeout).ok().transpose().map_err(|cause| match cause
             .kind()
         {

@@ -7,6 +7,7 @@
 use std::io;
 use std::sync::Arc;
 
+use snapdisk_runtime::system::reserve_blocking_thread;
 use tokio::runtime::{Builder, Handle};
 
 /// More threads would add wake-ups on an idle host, and this many saturate its network.
@@ -17,7 +18,7 @@ const MAX_BLOCKING_THREAD_COUNT: usize = 1 << 16;
 pub(super) struct Executors(Vec<Arc<Handle>>);
 
 impl Executors {
-    pub fn start() -> io::Result<Self> {
+    pub async fn start() -> io::Result<Self> {
         let count = std::thread::available_parallelism()?.get().min(MAX_EXECUTOR_COUNT);
         let start_executor = |_| {
             let runtime = Builder::new_current_thread()
@@ -28,7 +29,11 @@ impl Executors {
             let run = move || runtime.block_on(std::future::pending::<()>());
             std::thread::Builder::new().name("executor".to_owned()).spawn(run).map(|_| handle)
         };
-        (0..count).map(start_executor).collect::<io::Result<_>>().map(Self)
+        let executors = (0..count).map(start_executor).collect::<io::Result<Vec<_>>>()?;
+        for executor in &executors {
+            reserve_blocking_thread(executor).await;
+        }
+        Ok(Self(executors))
     }
 
     /// Returns the executor with the fewest attachments, each of which holds one result.

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use snapdisk_attach::kernel::{DeviceError, protect_from_memory_reclaim};
+use snapdisk_runtime::system::reserve_gateway_threads;
 use tokio::net::UnixListener;
 
 use super::create_device_command;
@@ -44,6 +45,7 @@ pub async fn run_agent<F: Future<Output = io::Result<()>>>(
         Some(AgentInheritance { listener, attachments }) => (Some(listener), attachments),
         None => (None, BTreeMap::new()),
     };
+    reserve_gateway_threads().await;
     let agent = Agent::open(config, listen_path, listener.is_some(), device_support).await?;
     let socket = SocketFile::bind(listen_path, listener.as_ref().map(AsFd::as_fd))?;
     drop(listener);

@@ -75,22 +75,32 @@ fn start_pool(name: &str, thread_count: usize, kind: PoolKind) -> Runtime {
         .unwrap_or_else(|error| panic!("cannot start the {name} threads: {error}"))
 }
 
-/// Starts these pools, and keeps a blocking thread in each of them and in the caller's runtime. At
-/// the limit on threads, tokio queues a blocking task only if such a thread exists, and panics otherwise.
+/// Starts these pools, and keeps a blocking thread in each of them and in the caller's runtime.
 pub async fn reserve_threads() {
+    for pool in [&BACKGROUND_POOL, &OVERDUE_POOL, &RENEWAL_POOL] {
+        reserve_blocking_thread(pool.handle()).await;
+    }
+    reserve_gateway_threads().await;
+}
+
+/// Like [`reserve_threads`], for a process that uses only the auxiliary pool.
+pub async fn reserve_gateway_threads() {
+    reserve_blocking_thread(AUXILIARY_POOL.handle()).await;
+    reserve_blocking_thread(&Handle::current()).await;
+}
+
+/// Keeps a blocking thread in `runtime`. At the limit on threads, tokio queues a blocking task only if
+/// such a thread exists, and panics otherwise.
+pub async fn reserve_blocking_thread(runtime: &Handle) {
     /// tokio ends a blocking thread after 10 s without a task.
     const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
-    let pools = [&BACKGROUND_POOL, &OVERDUE_POOL, &AUXILIARY_POOL, &RENEWAL_POOL]
-        .map(|pool| pool.handle().clone());
-    for pool in pools.into_iter().chain([Handle::current()]) {
-        pool.spawn_blocking(|| ()).await.ok();
-        pool.spawn(async {
-            loop {
-                tokio::time::sleep(KEEP_ALIVE_INTERVAL).await;
-                tokio::task::spawn_blocking(|| ()).await.ok();
-            }
-        });
-    }
+    runtime.spawn_blocking(|| ()).await.ok();
+    runtime.spawn(async {
+        loop {
+            tokio::time::sleep(KEEP_ALIVE_INTERVAL).await;
+            tokio::task::spawn_blocking(|| ()).await.ok();
+        }
+    });
 }
 
 /// Enables [`yield_processor`] for [`YIELD_REQUEST_DURATION`].

@@ -7,6 +7,7 @@ mod isolation;
 mod logouts;
 mod memory;
 mod restarts;
+mod thread_limit;
 
 use std::path::PathBuf;
 use std::process::Command;
