@@ -272,6 +272,7 @@ Each topic lists its basic designs first.
 - [`detach --force` did not end an expired attachment, and a reload revived it](detach-after-an-expiry.md)
 - [A PUT with another socket mishandled the writes of a failed attachment](put-with-another-socket.md)
 - [An agent and a gateway panicked at their limit on threads](thread-limit-of-a-host.md)
+- [A slow resume failed the attachment of a deleted snapshot](slow-resume-of-a-deleted-snapshot.md)
 - [After a PUT that never committed, each DELETE of an agent waited 3 s](delete-after-an-uncommitted-put.md)
 - [A host's shutdown in a store outage took 15 to 23 minutes](shutdown-in-a-store-outage.md)
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use snapdisk_format::manifest::{HandoverSource, Incarnation};
 use snapdisk_format::{AttachmentId, LogId};
-use snapdisk_protocol::gateway::{Call, Export, Resolved};
+use snapdisk_protocol::gateway::{Call, Export, Refusal, Resolved};
 use snapdisk_runtime::{Network, Runtime};
 
 use crate::cluster::Cluster;
@@ -15,6 +15,8 @@ use crate::error::GatewayError;
 
 /// Keeps the list of servers from growing with each resume.
 const MAX_SAVED_SERVER_COUNT: usize = 64;
+/// The protocol distinguishes the refusal of an unknown name only by its message.
+const NOT_FOUND_TEXT: &str = "does not exist";
 
 /// Only `servers` and the later fields change during an attachment, and older values stay valid.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,11 +97,25 @@ impl ResumeState {
         let cluster = Cluster::new(runtime.clone(), network, config);
         let compare = async {
             let call = Call::Resolve { target: config.target.clone() };
-            let resolved: Resolved = cluster.call_any_server(&config.servers, &call).await?;
-            cluster.learn_servers(resolved.servers);
-            cluster.set_cluster_log(self.cluster_log);
             let (Export::Volume { volume, .. } | Export::Snapshot { volume, .. }) = self.export;
-            Ok(if resolved.volume != volume || !cluster.find_cluster_log(&call).await {
+            // The attachment of a snapshot outlives its name, so only the log identifies its cluster.
+            let is_name_ignored =
+                matches!(self.export, Export::Snapshot { .. }) && self.cluster_log.is_some();
+            let is_other_volume =
+                match cluster.call_any_server::<Resolved>(&config.servers, &call).await {
+                    Err(Refusal::Rejected(text))
+                        if is_name_ignored && text.contains(NOT_FOUND_TEXT) =>
+                    {
+                        false
+                    }
+                    result => {
+                        let resolved = result?;
+                        cluster.learn_servers(resolved.servers);
+                        resolved.volume != volume && !is_name_ignored
+                    }
+                };
+            cluster.set_cluster_log(self.cluster_log);
+            Ok(if is_other_volume || !cluster.find_cluster_log(&call).await {
                 ClusterMatch::Other
             } else if cluster.list_servers(None).iter().any(|it| self.servers.contains(it)) {
                 ClusterMatch::Same

@@ -278,6 +278,35 @@ async fn restart_resumes_a_deleted_snapshot() {
     expect_chunk(&agent.attach_and_connect("work@s").await, 0, 2).await;
 }
 
+/// A restart with other addresses compares the clusters at once. Any other does so after 3 s.
+#[tokio::test]
+async fn cluster_comparison_ignores_the_name_of_a_deleted_snapshot() {
+    let cluster = start_cluster(1, "").await;
+    let mut agent = Agent::start(&cluster, &[]).await;
+    let mut uris = Vec::new();
+    for (name, is_reused) in [("missing", false), ("reused", true)] {
+        let create_template = async || {
+            cluster.create_volume(name, VOLUME_BYTES).await;
+            cluster.run_cli(&format!("snapshot create {name}@s")).await.expect_success();
+        };
+        create_template().await;
+        uris.push((name, agent.put_socket(&format!("{name}@s")).await.1["uri"].clone()));
+        cluster.run_cli(&format!("volume delete {name} --with-snapshots")).await.expect_success();
+        if is_reused {
+            create_template().await;
+        }
+    }
+    agent.process.kill();
+    let agent = Agent::start(&cluster, &["--server", &cluster.servers[0].nbd_address]).await;
+    for (name, uri) in uris {
+        let get_info = async || agent.send_request(Method::GET, &format!("/{name}@s"), "").await.1;
+        wait_until("the resume has ended", async || get_info().await["state"] != "resuming").await;
+        let info = get_info().await;
+        assert_eq!((&info["state"], &info["uri"]), (&json!("running"), &uri), "{info}");
+        expect_chunk(&connect_to_report(&info).await, 0, 0).await;
+    }
+}
+
 /// The agent does not count an unread reply as a stalled request, so the reload stops the connections.
 #[tokio::test]
 async fn cancelled_reload_continues_a_connection_that_awaits_a_reply() {
