@@ -18,6 +18,9 @@ The age still gives the upper bound. If the source's last write lies between the
 It first grew with the age of the call, so the wait of 30 s for a paused source's report admitted a write that was 20 ms older than the source's.
 The gateway keeps the samples of 8 owners, since a replaced one can answer first. Servers of format version 4 ignore the field, and their gateways send no trigger.
 
+**Open.** That tolerance is itself a window for the loss, of 60 ms after a partition of a minute, and a new sample widens it during a long wait. Two clocks that have had no contact cannot order the writes more exactly than
+their drift, so a smaller allowance only narrows the window, and refuses correct migrations instead. `source_that_is_continued_at_once_keeps_its_write_in_a_long_partition` is expected to fail.
+
 **Cost.** One more call to the owner, without a request to the store, before a migration's first write.
 
 **Test.** `call_that_a_partition_delays_does_not_displace_a_continued_source` starts a partition at each 100 µs of a direct and of a forwarded call.

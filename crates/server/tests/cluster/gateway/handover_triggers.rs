@@ -847,6 +847,17 @@ fn old_forwarder_does_not_fail_the_handover_after_a_refusal() {
 mod known_issues {
     use super::*;
 
+    /// The owner allows a thousandth of the write's age for the drift of the two clocks.
+    #[test]
+    #[should_panic(expected = "the write of a long partition has replaced a later one")]
+    fn source_that_is_continued_at_once_keeps_its_write_in_a_long_partition() {
+        run_cluster(3, async |cluster| {
+            let wait = async || cluster.sleep(60.0).await;
+            let is_applied = order_close_writes(cluster, true, SourceState::Running, wait).await;
+            assert!(!is_applied, "the write of a long partition has replaced a later one");
+        });
+    }
+
     /// A paused gateway has the same observations for both orders of the two writes.
     #[test]
     #[should_panic(expected = "the unread write has replaced a later one")]
