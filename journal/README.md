@@ -577,3 +577,4 @@ Each topic lists its basic designs first.
 - [Fixes that were withdrawn after failing tests](withdrawn-fixes.md)
 - [Work that failed CI, and what was kept of it](work-that-failed-ci.md)
 - [The manual, checked against the code of format version 5](check-of-the-manual.md)
+- [Review of the last fixes of format version 5](review-of-the-last-fixes.md)
