@@ -11,7 +11,7 @@ use std::time::Duration;
 use snapdisk_workload::BLOCK_BYTES;
 
 use super::Workload;
-use super::operations::MAX_QUEUE_DEPTH;
+use super::operations::{AllowedWait, MAX_QUEUE_DEPTH};
 use crate::cluster::Node;
 
 /// With the smallest buffers, a request waits for those of all other connections, one at a time.
@@ -31,15 +31,6 @@ const ORDER_POLL_INTERVAL: Duration = Duration::from_millis(5);
 pub(super) const ORDER_WAIT_EVENT: &str = "write_waited_for_older_requests";
 /// A checkpoint stores a segment, the manifest and its version record in sequence.
 const CHECKPOINT_ROUND_TRIP_COUNT: u32 = 3;
-
-/// The documented wait that can delay a request.
-#[derive(Clone, Copy)]
-pub(super) enum AllowedWait<'a> {
-    /// For a client of the gateway on this host.
-    Close { gateway_host: &'a str },
-    /// For a plain connection's modification, and for its requests that are queued behind one.
-    OlderRequests { volume_name: &'a str },
-}
 
 impl Workload {
     pub(super) async fn limit_latency<T>(

@@ -9,7 +9,6 @@ use snapdisk_nbd::{ClientError, ErrorCode};
 use snapdisk_runtime::Instant;
 use snapdisk_workload::{BLOCK_BYTES, CheckedClient, OperationError, PendingOperation};
 
-use super::latency::AllowedWait;
 use super::model::VolumeModel;
 use super::{Stage, Workload};
 
@@ -47,6 +46,15 @@ pub(super) enum Failure {
     Client(ClientError),
     /// The request was sent in this stage.
     Timeout(Stage),
+}
+
+/// The documented wait that can delay a request.
+#[derive(Clone, Copy)]
+pub(super) enum AllowedWait<'a> {
+    /// For a client of the gateway on this host.
+    Close { gateway_host: &'a str },
+    /// For a plain connection's modification, and for its requests that are queued behind one.
+    OlderRequests { volume_name: &'a str },
 }
 
 /// One connection's part in a usage of a volume.
