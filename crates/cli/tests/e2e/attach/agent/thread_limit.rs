@@ -18,7 +18,10 @@ const IDLE_DURATION: Duration = Duration::from_secs(13);
 /// `RLIMIT_NPROC` does not apply to root, so root runs `program` as another user with access to all files.
 fn create_user_command(cluster: &Cluster, program: &str, arguments: &str) -> Command {
     let mut command = Command::new("setpriv");
-    if rustix::process::getuid().is_root() {
+    // `scripts/test` maps an ordinary user, to whom the limit applies, to the only user of a namespace.
+    let is_only_user = std::fs::read_to_string("/proc/self/uid_map")
+        .is_ok_and(|map| map.split_whitespace().nth(2) == Some("1"));
+    if rustix::process::getuid().is_root() && !is_only_user {
         command.args(["--reuid=65534", "--regid=65534", "--clear-groups", "--pdeathsig=keep"]);
         command.args(["--inh-caps=+dac_override", "--ambient-caps=+dac_override"]);
     }
