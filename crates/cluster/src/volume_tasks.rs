@@ -62,3 +62,23 @@ impl VolumeTasks {
         self.tasks.insert(volume, task);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use snapdisk_sim_runtime::Simulation;
+
+    use super::*;
+
+    #[test]
+    fn stalled_task_releases_its_slot_after_the_slot_timeout() {
+        Simulation::run(0, async |simulation| {
+            let (runtime, slot_timeout) = (simulation.get_runtime(), Duration::from_secs(1));
+            let (mut tasks, started_at) =
+                (VolumeTasks::new(&runtime, 1, slot_timeout), runtime.now());
+            tasks.start_task(VolumeId(1), std::future::pending()).await;
+            let start = runtime.timeout(slot_timeout * 2, tasks.start_task(VolumeId(2), async {}));
+            assert!(start.await.is_ok(), "a stalled task has kept the only slot");
+            assert!(runtime.now() - started_at >= slot_timeout);
+        });
+    }
+}

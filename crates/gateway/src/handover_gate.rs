@@ -170,3 +170,23 @@ impl HandoverGate {
         self.0.wait_until(|state| state.clients.is_empty()).await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn clients_are_idle_only_once_none_can_have_an_earlier_write() {
+        let (gate, source_end) = (HandoverGate::default(), Instant(Duration::from_secs(2)));
+        let are_clients_idle = || gate.wait_for_idle_clients(source_end).now_or_never().is_some();
+        assert!(!are_clients_idle());
+        let [first, second] = [(); 2].map(|()| gate.register_client(ClientKind::Socket));
+        first.record_idle_time(source_end);
+        second.record_idle_time(Instant(Duration::from_secs(1)));
+        assert!(!are_clients_idle(), "a client can have an unread write from before source_end");
+        second.record_idle_time(source_end);
+        assert!(are_clients_idle());
+    }
+}

@@ -37,6 +37,14 @@ fn use_small_buffer(config: &mut ServerConfig) {
 
 /// Connects to a new volume on server 0, and waits for that server's set.
 async fn connect_volume(cluster: &Cluster) -> Client {
+    let client = connect_new_volume(cluster).await;
+    // A set takes two CASes, of which the first can wait for a lease renewal.
+    cluster.sleep(0.2).await;
+    assert_eq!(get_replication(cluster).peers.len(), 2);
+    client
+}
+
+async fn connect_new_volume(cluster: &Cluster) -> Client {
     let durability = Some(DurabilityClass::Replicated);
     let request = CreateVolumeRequest {
         name: VOLUME.into(),
@@ -48,11 +56,7 @@ async fn connect_volume(cluster: &Cluster) -> Client {
     let create = async move |server: Server| server.volumes.create_volume(id, request).await;
     cluster.nodes[0].call(create).await.unwrap();
     let export_name = get_write_back_name(&cluster.read_manifest(VOLUME).await);
-    let client = cluster.connect(0, &export_name).await;
-    // A set takes two CASes, of which the first can wait for a lease renewal.
-    cluster.sleep(0.2).await;
-    assert_eq!(get_replication(cluster).peers.len(), 2);
-    client
+    cluster.connect(0, &export_name).await
 }
 
 fn get_replication(cluster: &Cluster) -> ServerReplication {

@@ -10,11 +10,13 @@ use snapdisk_api::{
     CheckRequest, ClusterStatus, CreateVolumeRequest, DurabilityClass, ErrorCode, RequestId,
 };
 use snapdisk_attach::{GatewayConfig, NbdGateway};
+use snapdisk_clock::ClockMonitor;
 use snapdisk_emulator::FaultConfig;
 use snapdisk_format::keys;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_log::takeover::read_log_state;
 use snapdisk_nbd::Client;
+use snapdisk_replica::{ReplicaClient, ReplicaEnvironment};
 use snapdisk_server::{Server, ServerConfig};
 
 use crate::harness::*;
@@ -308,5 +310,35 @@ fn missing_state_of_a_replicated_log_is_reported_as_data_loss() {
         }
         expect_value(cluster, 1, &manifest, 2).await;
         assert_ne!(cluster.read_manifest(VOLUME).await.gateway_token, manifest.gateway_token);
+    });
+}
+
+/// A takeover needs the seal of only one member, and the peers of this owner keep granting its lease.
+#[test]
+fn owner_whose_own_replica_is_sealed_answers_no_read() {
+    run_configured_cluster(3, use_separate_domains, async |cluster| {
+        let client = connect_replicated_volume(cluster, 0, VOLUME, VOLUME_BYTES).await;
+        let log = cluster.read_manifest(VOLUME).await.get_owner_log().unwrap();
+        let state = read_log_state(&cluster.store, log).await.unwrap();
+        cluster.nodes[0]
+            .set_store_faults(FaultConfig { is_unavailable: true, ..FaultConfig::default() });
+        client.read(0, BLOCK_BYTES).await.unwrap();
+        let sealer = ReplicaClient::start(ReplicaEnvironment {
+            runtime: cluster.runtime.clone(),
+            store: cluster.store.clone(),
+            clock_monitor: ClockMonitor::new(cluster.runtime.clone(), 1),
+            network: cluster.network.get_host_network("sealer"),
+            name: "sealer".into(),
+            address: "sealer".into(),
+            file: None,
+        });
+        let [owner, peer, ..] = state.get_replica_members() else { panic!("{state:?}") };
+        sealer.seal_replica(peer.server.log, &owner.server, owner.replica).await.unwrap().unwrap();
+        assert!(
+            !cluster.nodes[0].server.get_statistics().engine.has_lease,
+            "the seal has left the lease"
+        );
+        let read = cluster.runtime.timeout(Duration::from_secs(1), client.read(0, BLOCK_BYTES));
+        assert!(!matches!(read.await, Ok(Ok(_))), "the owner has answered a read after its seal");
     });
 }

@@ -341,3 +341,24 @@ fn paused_set_that_is_declared_lost_serves_no_stale_data() {
         fixture.expect_no_reply(&reader).await;
     });
 }
+
+/// The source follows its volume without a fence, so the peers must not confirm the incoming gateway's read.
+#[test]
+fn unfenced_set_confirms_no_read_of_an_incoming_gateway() {
+    run_scenario(&create_config(5), async |fixture| {
+        fixture.remove_fifth_server().await;
+        let source = fixture.attach_gateway(VOLUME, fixture.volume, |_| ()).await;
+        source.client.write(0, BLOCK_BYTES, true).await.unwrap();
+        let incoming =
+            fixture.attach_gateway(VOLUME, fixture.volume, |it| it.is_incoming = true).await;
+        incoming.client.read(0, BLOCK_BYTES).await.unwrap();
+        let owner = fixture.get_owner();
+        fixture.cluster.refuse_connections(&incoming.host, fixture.get_node(4));
+        fixture.isolate_peer_set().await;
+        incoming.process.pause_and_stop_clock();
+        fixture.cluster.refuse_connections(&source.host, &owner);
+        source.client.write(0, BLOCK_BYTES, true).await.unwrap();
+        incoming.process.resume();
+        fixture.expect_no_reply(&incoming.client).await;
+    });
+}

@@ -183,3 +183,20 @@ fn first_attachment_without_an_endpoint_has_no_name_salt() {
         assert_eq!(volume.get_manifest().latest_attachment.as_ref().unwrap().name_salt, 0);
     });
 }
+
+/// A handover compares its waiting write with that time.
+#[test]
+fn later_link_of_a_replay_advances_the_time_of_the_gateways_last_write() {
+    run_test(async |fixture| {
+        let old = fixture.start_server("a").await;
+        try_write(&attach(&old).await.unwrap(), 0, 4096, 1, Some(1)).await.unwrap();
+        let new = fixture.replace_server(&old).await;
+        for _ in 0..2 {
+            fixture.runtime.sleep(Duration::from_secs(2)).await;
+            let link = new.open_session(VOLUME, GATEWAY).await;
+            link.record_gateway_idle_time(Duration::ZERO);
+            let idle_time = link.get_volume().get_gateway_idle_time();
+            assert!(idle_time < Duration::from_secs(1), "{idle_time:?}");
+        }
+    });
+}

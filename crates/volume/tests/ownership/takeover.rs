@@ -2,15 +2,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use snapdisk_emulator::FaultConfig;
 use snapdisk_format::catalog::IndexEntry;
 use snapdisk_format::log::{LogPhase, encode_seal};
 use snapdisk_format::{EntryNumber, VolumeId, keys};
 use snapdisk_log::takeover::{read_log_state, reclaim_log, revoke_log};
 use snapdisk_records::ObjectError;
 use snapdisk_volume::AcquireError;
-use snapdisk_volume::volume::{SessionKind, VolumeError};
+use snapdisk_volume::volume::{ReleaseKind, SessionKind, Volume, VolumeError};
 
-use crate::fixture::{PLAIN, VOLUME, read_block, read_range, run_test, save_block, write_block};
+use crate::fixture::{
+    Fixture, LATENCY, PLAIN, Server, VOLUME, read_block, read_range, run_test, save_block,
+    write_block,
+};
 
 #[test]
 fn live_owner_is_not_replaced() {
@@ -79,6 +83,58 @@ fn paused_owner_neither_reads_nor_commits_after_a_takeover() {
         assert_eq!(results, Some((Err(VolumeError::Fenced), Err(VolumeError::Fenced))));
         let session = fixture.replace_server(&new).await.open_session(VOLUME, PLAIN).await;
         assert_eq!([read_block(&session, 0).await, read_block(&session, 1).await], [3, 0]);
+    });
+}
+
+/// Closes the log of `server`, which keeps its lease and cannot reach the state of that log.
+async fn replace_unaware_server(fixture: &Fixture, server: &Server) -> Server {
+    let key_substring = keys::get_log_state_key(server.get_log());
+    let faults = FaultConfig::with_latency(LATENCY);
+    server.faults.set_config(FaultConfig { is_unavailable: true, key_substring, ..faults });
+    server.process.pause_and_stop_clock();
+    fixture.close_log(server.get_log()).await;
+    fixture.start_server("successor").await
+}
+
+#[test]
+fn replaced_owner_reports_no_damage_for_an_entry_that_its_successor_has_reclaimed() {
+    run_test(async |mut fixture| {
+        fixture.storage_config.memory_cache_bytes = 0;
+        let first = fixture.start_server("first").await;
+        save_block(&first.open_session(VOLUME, PLAIN).await, 0, 1).await;
+        let old = fixture.replace_server(&first).await;
+        let old_session = old.open_session(VOLUME, PLAIN).await;
+        let new = replace_unaware_server(&fixture, &old).await;
+        let _session = new.open_session(VOLUME, PLAIN).await;
+        fixture.runtime.sleep(Duration::from_secs(60)).await;
+        assert_eq!(
+            reclaim_log(&fixture.runtime, &fixture.store, first.get_log()).await,
+            Ok(Vec::new())
+        );
+
+        old.process.resume();
+        let read = old.process.run_task(async move { read_range(&old_session, 0, 4096).await });
+        let result = fixture.runtime.timeout(Duration::from_secs(10), read).await;
+        assert!(matches!(result, Err(_) | Ok(Some(Err(VolumeError::Fenced)))), "{result:?}");
+    });
+}
+
+/// A newer manifest can also follow a release whose answer was lost.
+#[test]
+fn replaced_owner_does_not_take_a_newer_manifest_for_the_result_of_its_release() {
+    run_test(async |fixture| {
+        let release_volume =
+            async |volume: Volume| volume.release(ReleaseKind::Always, |_| Ok::<_, ()>(())).await;
+        let old = fixture.start_server("old").await;
+        let old_volume = old.engine.acquire_volume(VOLUME, None).await.unwrap();
+        let new = replace_unaware_server(&fixture, &old).await;
+        let new_volume = new.engine.acquire_volume(VOLUME, None).await.unwrap();
+        assert_eq!(release_volume(new_volume).await, Ok(Ok(())));
+
+        old.process.resume();
+        let result =
+            fixture.runtime.timeout(Duration::from_secs(10), release_volume(old_volume)).await;
+        assert!(matches!(result, Err(_) | Ok(Err(VolumeError::Fenced))), "{result:?}");
     });
 }
 

@@ -162,7 +162,8 @@ fn shorter_lease_of_a_later_owner_refuses_no_request_during_an_upgrade() {
 }
 
 /// An owner that refuses its peers' connections acknowledges writes until its takeover starts. One
-/// that is cut off from them and from the store stops at once.
+/// that is cut off from them and from the store stops at once. A server of version 3 with `trust_clock`
+/// acknowledges writes until its lease ends, so in that version the request starts at that end.
 #[test]
 fn request_that_starts_while_a_partitioned_owner_serves_is_refused_during_an_upgrade() {
     let configure = |config: &mut ServerConfig| {
@@ -203,8 +204,18 @@ fn request_that_starts_while_a_partitioned_owner_serves_is_refused_during_an_upg
                     }
                 }
             };
-            let (started_at, _) =
-                futures::join!(find_last_acknowledgement, cluster.connect(1, "v0"));
+            let find_last_lease_time = async {
+                let mut held_at = cluster.runtime.now();
+                while version < 4 && cluster.nodes[0].server.get_statistics().engine.has_lease {
+                    held_at = cluster.runtime.now();
+                    cluster.sleep(0.01).await;
+                }
+                held_at
+            };
+            let takeover = cluster.connect(1, "v0");
+            let (acknowledged_at, held_at, _) =
+                futures::join!(find_last_acknowledgement, find_last_lease_time, takeover);
+            let started_at = acknowledged_at.max(held_at);
             let age = cluster.runtime.now() - started_at;
             println!("version {version}, is_cut_off {is_cut_off}: the request is {age:?} old");
             let context = RequestContext { age, ..RequestId(1).into() };
@@ -214,8 +225,8 @@ fn request_that_starts_while_a_partitioned_owner_serves_is_refused_during_an_upg
             let result = cluster.nodes[1].call(create).await;
             let error = result.expect_err("a snapshot lacks an acknowledged write");
             assert_eq!(error.code, ErrorCode::FailedPrecondition);
-            // Otherwise the takeover awaits the lease.
-            if version >= 4 && !is_cut_off {
+            // Otherwise the takeover awaits a lease during which the owner sends no reply.
+            if (version < 4) == is_cut_off {
                 assert!(age < Duration::from_millis(1800), "the takeover took {age:?}");
             }
         });

@@ -1,8 +1,10 @@
 //! The manifest commits of a `replicated` volume need no shard of its owner's log.
 
 use bytes::Bytes;
+use snapdisk_api::ErrorCode;
 use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_format::catalog::get_name_key;
+use snapdisk_sim_runtime::DiskFaults;
 
 use super::*;
 use crate::isolation::create_data;
@@ -232,5 +234,50 @@ fn attachment_of_a_replicated_volume_needs_no_shard_of_its_owners_log() {
         let result = cluster.runtime.timeout(OPERATION_TIMEOUT, attach).await;
         let _gateway = result.expect("the attachment waited for the log").unwrap();
         assert_eq!(cluster.get_owner_name(&name).await.unwrap(), cluster.nodes[0].name);
+    });
+}
+
+#[test]
+fn snapshot_waits_for_the_batches_that_the_owners_replica_cannot_supply() {
+    run_with_backlog(async |cluster, fixture| {
+        let file = cluster.get_replica_file(0);
+        file.set_faults(DiskFaults { corruption_probability: 1.0, ..DiskFaults::default() });
+        let repair_disk = async {
+            cluster.sleep(0.5).await;
+            file.set_faults(DiskFaults::default());
+        };
+        futures::join!(create_snapshot(cluster, 1, &fixture.name), repair_disk).0.unwrap();
+        verify_backlog(cluster, &format!("{}@saved", fixture.name), BACKLOG_MEBIBYTE_COUNT).await;
+    });
+}
+
+/// No record is unacknowledged, so only the missing grant shows that the set cannot commit.
+#[test]
+fn idle_volume_leaves_a_failed_log_shard_after_the_loss_of_a_peer() {
+    run_outage(use_uncompressed_replicas, false, async |cluster, fixture| {
+        let peers = get_replication(cluster).peers;
+        cluster
+            .kill_node((1..4).find(|&index| peers.contains(&cluster.nodes[index].name)).unwrap());
+        cluster.sleep(10.0).await;
+        fixture.expect_other_owner(cluster).await;
+    });
+}
+
+/// `volume recover` asks the owner for a confirmation, and refuses the request if it gets one.
+#[test]
+fn owner_without_its_log_shard_and_its_peers_confirms_no_ownership() {
+    run_outage(use_uncompressed_replicas, false, async |cluster, fixture| {
+        let recover_volume = async |request_id| {
+            let name = fixture.name.clone();
+            let call = cluster.nodes[0].call(async move |server| {
+                server.volumes.recover_damaged_volume(RequestId(request_id), &name).await
+            });
+            let result = cluster.runtime.timeout(Duration::from_millis(800), call).await;
+            result.map(|result| result.unwrap_err().code)
+        };
+        assert_eq!(recover_volume(1).await, Ok(ErrorCode::FailedPrecondition));
+        (1..4).for_each(|index| cluster.set_link_blocked(0, index, true));
+        let result = recover_volume(2).await;
+        assert!(result.is_err(), "the owner has answered without a confirmation: {result:?}");
     });
 }
