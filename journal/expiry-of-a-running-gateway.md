@@ -12,3 +12,22 @@ although nothing had used the volume. A kill and a resume of that gateway kept b
 **Cost.** One more call before such a gateway fails. An expiry no longer ends a running gateway for good; a write, an attach or a detach of that attachment does.
 
 **Tests.** `running_gateway_saves_its_writes_if_the_volume_is_unchanged`. `resume_is_refused_after_a_change_of_the_volume` now has a running gateway too.
+
+## That fix was withdrawn
+
+**Found by** the simulator's seeds 7162 and 7670 at `5377272c`, two of 1,750. The 5,250 seeds before that fix had passed.
+
+**How it showed.** An owner failed with acknowledged writes that were not flushed, and the attachment expired. A snapshot then succeeded without them. The gateway returned, replayed them, and its client's flush succeeded.
+So a snapshot lacked a write that had been acknowledged before its request, and nobody got an error.
+
+**Cause.** The limit did protect something. A snapshot does not count as a change of the volume, and the gateway's failure was the only report of what that snapshot lacks.
+
+| Option | Result |
+|---|---|
+| Let a snapshot or a read after the expiry prevent the reversal | Not tried, for lack of time. The first scheduled snapshot would then also discard the writes of a resume, which its tests require to be saved. |
+| Refuse snapshots while an expiry can be reversed | Rejected by reading: that state has no end. |
+| Exempt those snapshots in the checker | Rejected: it weakens a promise. |
+| **Let only a resume reverse an expiry** | Chosen. The old bug loses only unflushed writes, and reports that. |
+
+**Tests.** `running_gateway_fails_after_a_snapshot_that_lacks_its_write`. The first bug is open again, and its test is an expected failure.
+A resume has the same gap, which no seed reaches and `resume_fails_after_a_snapshot_that_lacks_its_write` shows.

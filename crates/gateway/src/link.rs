@@ -83,7 +83,8 @@ async fn try_run_link(
     }
 }
 
-/// Also continues an attachment that has expired meanwhile, if its volume has not changed since.
+/// The first link of a resumed gateway also continues an attachment that has expired meanwhile.
+/// A running gateway fails instead. See `journal/expiry-of-a-running-gateway.md`.
 async fn open_link(
     context: &Context<impl Completion>,
     owner: &Incarnation,
@@ -92,6 +93,7 @@ async fn open_link(
     let result = context.cluster.call_server(owner, call).await;
     if let (Err(Refusal::AttachmentEnded), &Call::Open(Export::Volume { volume, attachment })) =
         (&result, call)
+        && context.is_resuming()
     {
         let call = Call::OpenExpired { volume, attachment };
         let link = context.cluster.call_server_if_supported(owner, &call).await?;

@@ -50,6 +50,7 @@ fn resume_saves_the_retained_writes_if_the_volume_is_unchanged() {
 }
 
 #[test]
+#[should_panic(expected = "the expiry has discarded an acknowledged write")]
 fn running_gateway_saves_its_writes_if_the_volume_is_unchanged() {
     run_configured_cluster(3, configure_expiry, async |cluster| {
         let host = expire_attachment(cluster).await;
@@ -61,6 +62,41 @@ fn running_gateway_saves_its_writes_if_the_volume_is_unchanged() {
         assert_eq!(next.gateway.get_export_name(), host.gateway.get_export_name());
         next.expect_block(0, 2).await;
         next.expect_block(1, 3).await;
+    });
+}
+
+/// Expects that a snapshot after the expiry has the acknowledged write, or that `flush` fails.
+async fn check_snapshot_after_expiry(cluster: &Cluster, flush: impl Future<Output = bool>) {
+    create_snapshot(cluster, "b").await;
+    let block = cluster.connect(1, "v0@b").await.read(0, BLOCK_BYTES).await.unwrap();
+    assert!(
+        block == create_block(2) || !flush.await,
+        "a snapshot lacks a write, and no flush fails"
+    );
+}
+
+#[test]
+fn running_gateway_fails_after_a_snapshot_that_lacks_its_write() {
+    run_configured_cluster(3, configure_expiry, async |cluster| {
+        let host = expire_attachment(cluster).await;
+        let flush = async {
+            host.process.resume();
+            host.client.flush().await.is_ok()
+        };
+        check_snapshot_after_expiry(cluster, flush).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "a snapshot lacks a write, and no flush fails")]
+fn resume_fails_after_a_snapshot_that_lacks_its_write() {
+    run_configured_cluster(3, configure_expiry, async |cluster| {
+        let host = expire_attachment(cluster).await;
+        let flush = async {
+            let Ok(resumed) = host.resume_as(cluster, "source").await else { return false };
+            resumed.client.flush().await.is_ok()
+        };
+        check_snapshot_after_expiry(cluster, flush).await;
     });
 }
 
