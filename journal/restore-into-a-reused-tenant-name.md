@@ -20,6 +20,8 @@ And a restore created a deleted tenant again without revoking its credentials.
 A refusal needs an override that exists without a revocation, because the repair of a lost record also changes the time: that is `--merge-tenant`. A restore that creates a tenant whose name was deleted since the backup revokes first.
 
 **What remains.** Two backups of the previous release that a new cluster restores have neither a time nor a revocation, so nothing shows that they are of two customers.
+Another cluster's unrelated tenant also still gets the volumes. A refusal of every differing time would end both, and was not chosen: it breaks each program that creates its tenants and then restores, or that
+copies a customer's volume between two clusters. `restore_into_an_unrelated_tenant_of_another_cluster_is_refused` is expected to fail.
 
 **Tests.** `restore_into_a_tenant_that_has_reused_the_name_is_refused`, `restores_of_two_customers_with_one_tenant_name_are_not_merged` and `restore_of_a_deleted_tenant_revokes_the_credentials_that_were_issued_meanwhile`.
 

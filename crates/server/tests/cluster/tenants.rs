@@ -902,3 +902,21 @@ fn busy_volume_of_a_tenant_sends_no_further_put() {
         },
     );
 }
+
+/// An open bug: it looks like a tenant that the operator has created for this restore.
+#[test]
+#[should_panic(expected = "an unrelated tenant has got the volume")]
+fn restore_into_an_unrelated_tenant_of_another_cluster_is_refused() {
+    run_cluster(1, async |cluster| {
+        cluster.create_tenant(0, 0).await;
+        cluster.expect_change("a", Change::Create(MIB)).await;
+        cluster.back_up_all().await;
+        cluster.replace_cluster().await;
+        cluster.sleep(10.0).await;
+        cluster.create_tenant(0, 0).await;
+        let result = cluster.request_restore(Default::default()).await;
+        let volume_count = cluster.show_tenant().await.volume_count;
+        assert_eq!(volume_count, 0, "an unrelated tenant has got the volume");
+        assert_eq!(result.unwrap_err().code, ErrorCode::FailedPrecondition);
+    });
+}
