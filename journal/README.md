@@ -567,6 +567,7 @@ Each topic lists its basic designs first.
 - [Review of the tests that changed with the first fixes of format version 5](review-of-tests-of-format-5.md)
 - [Review of the tests that changed with the fixes of hangs and stalls](review-of-tests-of-hangs.md)
 - [The cluster tests took 12 to 20 minutes to compile](compile-time-of-the-cluster-tests.md)
+- [A QEMU guest crashed during its boot](crash-of-a-qemu-guest-during-its-boot.md)
 
 ## Structure and reviews
 
