@@ -16,7 +16,8 @@
 **How the first fix failed.** The previous release leaves no revocation when it reuses a name. A tenant that one restore had backdated passed for the tenant of every later backup, in the same cluster and in a new one.
 And a restore created a deleted tenant again without revoking its credentials.
 
-**Fix.** The restore is refused before any change if the times differ. Another cluster's own tenant is accepted unless a revocation lies between both times, since the manual permits creating the tenant before a restore.
+**Fix.** The restore is refused before any change if the times differ. Another cluster's own tenant is accepted unless a revocation follows the earlier time, since the manual permits creating the tenant before a restore.
+At first the revocation had to lie between both times. A third independent test, by a model, showed that a later deletion replaces that one.
 A refusal needs an override that exists without a revocation, because the repair of a lost record also changes the time: that is `--merge-tenant`. A restore that creates a tenant whose name was deleted since the backup revokes first.
 
 **What remains.** Two backups of the previous release that a new cluster restores have neither a time nor a revocation, so nothing shows that they are of two customers.

@@ -116,6 +116,7 @@ pub(crate) async fn plan_tenants(
                 if volume_tenants.contains(&name)
                     && !merged_names.contains(&name)
                     && !is_same_tenant(
+                        context,
                         selection,
                         &name,
                         created_at,
@@ -153,6 +154,7 @@ fn get_creation_time(selection: &Selection, name: &str) -> u64 {
 
 /// Returns whether the local tenant `name`, created at `local_time`, counts as the backup's.
 fn is_same_tenant(
+    context: &Context,
     selection: &Selection,
     name: &str,
     local_time: u64,
@@ -160,12 +162,14 @@ fn is_same_tenant(
     is_other_cluster: bool,
 ) -> bool {
     let backup_time = get_creation_time(selection, name);
+    let now = context.runtime.get_unix_time().as_secs().max(local_time).max(backup_time);
     let mut revocation_times = list_tenant_revocations(revoked_names, name).into_iter();
     if local_time == backup_time {
         true
     } else if is_other_cluster {
         // An operator may create the tenant before a restore, so only a reuse tells them apart.
-        let interval = local_time.min(backup_time) + 1..=local_time.max(backup_time);
+        // A name keeps only its latest revocation, which may hide one between both times.
+        let interval = local_time.min(backup_time) + 1..=now;
         !revocation_times.any(|time| interval.contains(&(time / 1000)))
     } else {
         // A tenant that is older than its revocation stems from another restore.

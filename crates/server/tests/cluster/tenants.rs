@@ -522,7 +522,13 @@ async fn remove_tenant(cluster: &Cluster, volumes: &[&str], has_revocation: bool
     cluster.nodes[0].call(delete).await.unwrap();
     if has_revocation {
         let time = cluster.runtime.get_unix_time().as_millis() as u64;
-        revoke_credential(cluster, &format_tenant_revocation("acme", time)).await;
+        let request = UpdateSettingsRequest {
+            revoke_credentials: vec![format_tenant_revocation("acme", time)],
+            reinstate_credentials: list_revoked_names(cluster).await,
+            ..Default::default()
+        };
+        let update = async move |it: Server| it.update_settings(id, request).await;
+        cluster.nodes[0].call(update).await.unwrap();
     }
 }
 
@@ -576,6 +582,9 @@ fn restores_of_two_customers_with_one_tenant_name_are_not_merged() {
                 remove_tenant(cluster, &[name], true).await;
             }
             if is_other_cluster {
+                // Its revocation has replaced the one between both customers.
+                cluster.create_volume("c").await;
+                cluster.back_up_all().await;
                 cluster.replace_cluster().await;
             }
             let backup = Some(backups[first_index]);
