@@ -10,9 +10,10 @@
 |---|---|
 | Replace the edit's time by the owner's | The expiry would use a reading that no check for a jump of the clock has seen. |
 | Add the time for which the owner has held the edit | It misses the sender's retries across a failover. |
-| **The owner dates the snapshot by the later of both clocks, and the expiry keeps the sender's** | Chosen. The snapshot must be due at both times, or a sender with a slower clock would add one in each attempt. |
+| The owner's time at the commit | The first fix. Another independent test, by a model, made segment PUTs fail for 30 s: the snapshot then lacked the writes of the 20 s before its date. |
+| **The owner dates the snapshot by the start of its checkpoint if that is later, and the expiry keeps the sender's** | Chosen. The snapshot must be due at both times, or a sender with a slower clock would add one in each attempt. |
 
 A lag of up to 2 s keeps the sender's time. Without that, an ordinary commit that crossed a second postponed an expiry by one run, and `owned_and_ownerless_volumes_get_scheduled_snapshots_that_expire` failed.
 An ownerless volume has no writes, so its snapshot keeps the sender's time.
 
-**Test.** `snapshot_that_an_outage_delays_is_not_dated_before_its_writes`. It costs no request.
+**Tests.** `snapshot_that_an_outage_delays_is_not_dated_before_its_writes` and `snapshot_whose_upload_is_delayed_is_not_dated_after_its_writes`. The fix costs no request.

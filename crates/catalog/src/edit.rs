@@ -200,18 +200,9 @@ impl Edit {
         self.apply_to_root(runtime, manifest, max_count, 0)
     }
 
-    /// Like [`Edit::apply_with_limit`], for a root that may have writes until now. A scheduled
-    /// snapshot is dated by that time if its sender has read the clock over 2 s earlier.
-    pub fn apply_on_owner(
-        &self,
-        runtime: &Runtime,
-        manifest: &mut Manifest,
-        max_count: usize,
-    ) -> Result<EditOutcome, CatalogError> {
-        self.apply_to_root(runtime, manifest, max_count, runtime.get_unix_time().as_secs())
-    }
-
-    fn apply_to_root(
+    /// Like [`Edit::apply_with_limit`], for a root that has the writes until `root_unix_seconds`. A
+    /// scheduled snapshot gets that time if its sender has read the clock over 2 s earlier.
+    pub fn apply_to_root(
         &self,
         runtime: &Runtime,
         manifest: &mut Manifest,

@@ -17,7 +17,11 @@ pub type EditResult = Result<Result<EditOutcome, CatalogError>, VolumeError>;
 pub async fn edit_owned_volume(runtime: &Runtime, volume: &Volume, edit: &Edit) -> EditResult {
     let bind_edit = |edit: Edit| {
         let (runtime, max_count) = (runtime.clone(), volume.get_max_snapshot_count());
-        move |manifest: &mut Manifest| edit.apply_on_owner(&runtime, manifest, max_count)
+        let freeze_unix_seconds = volume.share_freeze_time();
+        move |manifest: &mut Manifest| {
+            let root_unix_seconds = *freeze_unix_seconds.lock();
+            edit.apply_to_root(&runtime, manifest, max_count, root_unix_seconds)
+        }
     };
     let apply = bind_edit(edit.clone());
     // A repeated restore or delete must not release the volume, nor fail because it is in use.

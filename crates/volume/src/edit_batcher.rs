@@ -82,7 +82,7 @@ impl EditBatcher {
             let apply_edits = move |manifest: &mut Manifest| {
                 let apply_edit = |edit: Edit| {
                     let mut edited = manifest.clone();
-                    let result = edit.apply_on_owner(&runtime, &mut edited, max_count);
+                    let result = edit.apply_with_limit(&runtime, &mut edited, max_count);
                     if result.is_ok() {
                         *manifest = edited;
                     }

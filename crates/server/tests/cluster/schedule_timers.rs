@@ -297,14 +297,30 @@ fn run_of_the_schedules_ignores_the_volumes_that_are_deleted_meanwhile() {
 
 #[test]
 fn snapshot_that_an_outage_delays_is_not_dated_before_its_writes() {
+    expect_snapshot_dates(FaultConfig { is_unavailable: true, ..Default::default() });
+}
+
+#[test]
+fn snapshot_whose_upload_is_delayed_is_not_dated_after_its_writes() {
+    let (operations, key_substring) = (vec![Operation::Put], "segments".into());
+    expect_snapshot_dates(FaultConfig {
+        error_probability: 1.0,
+        operations,
+        key_substring,
+        ..Default::default()
+    });
+}
+
+/// Writes the time once a second, with `faults` for a minute, and compares each snapshot with its date.
+fn expect_snapshot_dates(faults: FaultConfig) {
     let configure = |config: &mut ServerConfig| {
         shorten_cluster_schedule(config);
         config.cluster.failure_domain = Some(config.name.clone());
     };
     run_configured_cluster(3, configure, async |cluster| {
         let client = connect_replicated_volume(cluster, 0, "v0", VOLUME_BYTES).await;
-        for (is_unavailable, seconds) in [(false, 14), (true, 60), (false, 30)] {
-            let faults = FaultConfig { is_unavailable, ..Default::default() };
+        for (has_faults, seconds) in [(false, 14), (true, 60), (false, 30)] {
+            let faults = if has_faults { faults.clone() } else { FaultConfig::default() };
             cluster.nodes.iter().for_each(|node| node.set_store_faults(faults.clone()));
             for _ in 0..seconds {
                 let unix_seconds = cluster.runtime.get_unix_time().as_secs();
@@ -319,10 +335,10 @@ fn snapshot_that_an_outage_delays_is_not_dated_before_its_writes() {
             let reader = cluster.connect(0, &format!("v0@{}", snapshot.name)).await;
             let block = reader.read(0, BLOCK_BYTES).await.unwrap();
             let written_at = u64::from_le_bytes(block[..8].try_into().unwrap());
-            assert!(
-                written_at <= snapshot.created_at_unix_seconds + 2,
-                "{written_at}: {snapshot:?}"
-            );
+            let created_at = snapshot.created_at_unix_seconds;
+            // The first snapshot may precede the first write.
+            let is_dated = written_at == 0 || written_at.abs_diff(created_at) <= 2;
+            assert!(is_dated, "{written_at}: {snapshot:?}");
         }
     });
 }

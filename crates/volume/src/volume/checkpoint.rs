@@ -264,6 +264,11 @@ impl Volume {
         result
     }
 
+    /// Returns the time, in Unix seconds, until which the running checkpoint has the applied writes.
+    pub(crate) fn share_freeze_time(&self) -> Arc<parking_lot::Mutex<u64>> {
+        self.0.freeze_unix_seconds.clone()
+    }
+
     /// Returns all applied writes, once their bulk segments are in the store.
     pub(super) async fn freeze_writes(&self) -> Result<FrozenWrites, VolumeError> {
         if self.is_replicated() {
@@ -271,6 +276,7 @@ impl Volume {
             self.wait_unless_log_is_unavailable(self.get_lease().wait_until_held()).await?;
         }
         let frozen = self.0.state.update(State::freeze_writes)?;
+        *self.0.freeze_unix_seconds.lock() = self.0.context.runtime.get_unix_time().as_secs();
         self.0.state.wait_for_uploads(frozen.end.sequence).await;
         Ok(frozen)
     }

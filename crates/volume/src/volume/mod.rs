@@ -83,6 +83,8 @@ struct Shared {
     compaction_lock: tokio::sync::Mutex<()>,
     /// Each result of [`Volume::hold_snapshots`] is a clone.
     snapshot_hold: Arc<()>,
+    /// When the holder of `manifest_lock` has last frozen the applied writes.
+    freeze_unix_seconds: Arc<parking_lot::Mutex<u64>>,
     /// The holder of `manifest_lock` awaits these before it replies.
     snapshot_copies: parking_lot::Mutex<Vec<snapdisk_runtime::Task<()>>>,
     /// Sessions wait for it, since an undetected rollback of the acquisition would lose their writes.
@@ -151,6 +153,7 @@ impl Volume {
             last_logged_batches: Default::default(),
             manifest_lock: Default::default(),
             compaction_lock: Default::default(),
+            freeze_unix_seconds: Arc::default(),
             snapshot_hold: Arc::default(),
             snapshot_copies: Default::default(),
             acquired_version,
