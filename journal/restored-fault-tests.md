@@ -77,3 +77,18 @@ These had no test of their effect.
 | A paused set is declared lost. | A stale read | `paused_set_that_is_declared_lost_serves_no_stale_data` |
 | A credential is revoked after the last backup. | It works in a restored cluster. | `credential_that_was_revoked_after_the_last_backup_stays_revoked` |
 | A whole peer set is silent. | Its volumes wait for an operator. | `one_server_recovers_all_but_the_volumes_of_silent_sets_until_a_declaration` |
+
+## Later restorations
+
+A model made these after the verdicts above. No other model has read them.
+
+| Check | What was still looser | Now | Shown by |
+|---|---|---|---|
+| The monitor's check of a fence | It omitted the end of an attachment under a later owner. | That end also needs the fence, unless a gateway has finished a replay on an owner with an inherited mark since the log was closed. The monitor cannot tell that gateway's volume, so this exemption is still too wide. | It reports `detach-without-fence` in `forced_detach_names_the_servers_of_a_silent_set`. 2,000 seeds checked 24 such ends, and none needed the exemption. |
+| The same | A declaration of any server exempted every closed set. | The log's own state must also have the complete fence. | The seeds and `fault_cases` pass it. |
+| `request_that_starts_while_a_partitioned_owner_serves_is_refused_during_an_upgrade` | No owner served until just before its takeover in version 3. | There the request starts at the last moment of the owner's lease, which is when a server with `trust_clock` stops. The limit of 1.8 s on its age is back for the original partition. The owner is still this release's code. | It passes. |
+| The mutations of peer sets | No command applied them to their tests. | `--mutation-tests` does. | [Its results](undetected-mutations.md#the-run-for-format-version-5) |
+| The simulator's allowance for a write's wait for older requests | The waits of any server counted, also for a reader. | Only those of the volume's owner, and only for a modification or a request behind one on its connection. The waits of that owner's other volumes still count, since an event has no volume. | The seeds pass it. |
+
+Two stay as they were. The limits of 170 ms were already those of the default. And no test has the RSS of many volumes with thousands of snapshots,
+which `docs/limits.md` states as a limit; the peak of 559 MiB is still unexplained.

@@ -64,3 +64,34 @@ The machine's spare time sufficed for 136 of the 288 mutations at `595381dc`, ea
 `gap-of-rebuilt-log-not-sealed`, `handover-after-other-attachment`, `handover-before-replay`, `incoming-read-confirmed-by-peers`, `inherited-mark-replaced` and `log-entry-drops-write-hash`.
 
 The same build ran the seeds 1000000..1006000. One [failed](revoked-log-without-a-member-entry.md).
+
+## The run for format version 5
+
+The mutations again did not compile: two replacements used names that a change of `closing/replicated.rs` had removed. CI still does not compile them.
+33 were added, for the rules of handovers, the order of writes across moves, stalled batches, a failed log shard and restored entries.
+
+A loaded machine ran under three seeds a second, so the search took seed 0 for all mutations, then seed 1 for the survivors, and so on.
+
+| Seeds | Detected, of 324 |
+|---|---|
+| About 6 | 120 |
+| About 18 | 192 |
+| About 34 | 219 |
+| Up to 400, only for those without a directed test | 229 |
+
+Each detecting seed passes without its mutation. The new mutations had at most 6 seeds, and none detected one.
+Running a survivor against the existing tests of its subject was far cheaper: about 80 had a test that fails, which their entries now name.
+Twelve tests are new, and each was seen to fail with its mutation. Three of them are for the only old mutations that survived 400 seeds:
+`set-used-before-confirmation`, `new-set-skips-unstored-records` and `release-inferred-from-lease`.
+
+All 95 named tests were run with their mutations at `b69020c6`, by a script. `--mutation-tests` itself ran the first 40, and was then stopped.
+
+| Wrong guess or failure | Cause |
+|---|---|
+| `handover-before-replay` removed only the check under the manifest lock. | The wait before it also suffices, so the mutation now removes both. |
+| Two tests of a replaced owner passed with their mutations. | The owner learned of its takeover by another path. They now also cut it off from its log's state. |
+| A backlog of 40,000 reads did not expose `detach-followed-with-unread-write`. | Not found. Its test is a unit test of the gate, which does not show the effect on a volume. |
+| A search over stops of a clock in a slow move seemed to find a stale block without any mutation. | The write was not flushed, and the stop of 2.5 s probably caused a failover. With a flush the result disappeared. |
+
+Four mutations have no test. For the three about a stopped clock in a move, that search tried about 900 combinations of servers, times and delays each; other checks seem to cover them, or the window is one round trip.
+`write-age-omits-routing` had a test until the handover's call got clock samples, which probably make that safeguard redundant.
