@@ -188,6 +188,9 @@ Each topic lists its basic designs first.
 - [A new owner let a waiting write replace a later write of the source](tolerance-of-a-new-owner.md)
 - [A delayed call for the handover displaced a continued source](delayed-call-for-the-handover.md)
 - [Writes that wait for the tags of an incoming device](waiters-for-a-devices-tags.md)
+- [An old forwarder displaced the source while a call was undecided](old-forwarder-of-an-undecided-handover.md)
+- [Disabled I/O statistics hid a waiting write](disabled-iostats-hid-a-waiting-write.md)
+- [A distant destination stalls its first write](distant-destination-stalls-its-first-write.md)
 - [A change of a queue attribute deadlocked an incoming gateway](queue-attribute-deadlocked-a-gateway.md)
 - [A rejected gateway blocked its device for a day](rejected-gateway-blocked-its-device.md)
 - [A resume after the expiry discarded its writes if the host was cut off from the owner](relocation-after-an-expiry.md)

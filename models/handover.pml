@@ -33,6 +33,7 @@
  * Variant MINIMUM_IN_REPLAY:    a report cannot raise that time, although the replay has later writes
  * Variant LATE_ARRIVAL:         a device's write counts as arrived when the gateway reads it
  * Variant ARRIVAL_FROM_AGE:     the arrival follows from an age in the call, which omits its transit
+ * Variant TRUST_OLD_FORWARDER:  an owner that has seen the call accepts a copy without its trigger
  * Variant DETACH_BEFORE_READ:   it follows the source's detach while a write may wait unread */
 #define OWNER_COUNT 3
 #define MAX_WRITES 2
@@ -63,6 +64,9 @@ bit has_device_write, is_device_write_read, is_device_write_obsolete;
 bit source_knows, manifest_knows, measured_knows[OWNER_COUNT], inherited_knows[OWNER_COUNT];
 /* The source's last write has followed that arrival by less than any tolerance. */
 bit is_source_write_close;
+/* A forwarder of format version 4 drops the trigger. The model omits such a copy that is the first to
+ * reach an owner, which is a known issue. */
+bit has_seen_trigger[OWNER_COUNT];
 
 #define owner_knows(server) \
   (measured_knows[server] || inherited_knows[server] && !(INHERITED_TOLERANCE && is_source_write_close))
@@ -148,6 +152,7 @@ end: do
   :: atomic { has_had_client && !has_device_write -> is_closed = 1 }
   :: atomic { !has_had_client -> has_had_client = 1; has_device_write = 1 }
   :: atomic { has_device_write -> is_device_write_read = 1 }
+  :: atomic { is_device_write_read -> has_seen_trigger[owner] = 1 }
   :: atomic {
     has_incoming_write && (!is_closed || RETAIN_EARLY_WRITE) || TAKE_OVER_AT_START ->
     is_write_call_sent = 1
@@ -173,6 +178,7 @@ end_call:
   atomic {
     server <= owner &&
     (is_write_call_sent || is_device_write_read && (!owner_knows(server) || ARRIVAL_FROM_AGE) ||
+     has_seen_trigger[server] && TRUST_OLD_FORWARDER ||
      is_detach_call_sent && known_attachment[server] != SOURCE &&
        (!has_other_gateway || IGNORE_OTHER_GATEWAY)) &&
     (known_attachment[server] == SOURCE && (!is_replay_pending[server] || NO_REPLAY_WAIT) &&

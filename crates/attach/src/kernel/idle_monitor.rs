@@ -46,7 +46,7 @@ impl<F: Fn() -> bool> IdleMonitor<F> {
 }
 
 /// Reports whether the driver has sent a write or a discard that is unanswered, or may hold one that
-/// waits for a tag. It is also true if `inflight` is unreadable.
+/// waits for a tag. It is also true if `inflight` is unreadable, or `queue/iostats` disables it.
 ///
 /// It must not run on the thread that serves the device: a change of a queue attribute holds the lock
 /// of all attributes while it waits for the device's requests.
@@ -58,6 +58,7 @@ fn may_have_pending_write(path: DevicePath) -> bool {
     // A waiter can get its tag between the first sample of `inflight` and that of the waiters.
     let has_no_write = || read_counters(path, "inflight").get(1) == Some(&0);
     write_count > 0
+        || read_counters(path, "queue/iostats") != [1]
         || read_count > 0 && are_tags_used() && !(has_no_tag_waiter(path) && has_no_write())
 }
 

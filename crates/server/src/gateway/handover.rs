@@ -89,6 +89,9 @@ impl VolumeRequest for HandOverAttachment {
         let Node { runtime, .. } = &*cluster.node;
         let log = cluster.node.get_latest_engine().get_incarnation().log;
         let request_sample = || Refusal::ClockSampleRequired { log, owner_time: runtime.now().0 };
+        if trigger.is_some() {
+            volume.record_handover_trigger(attachment);
+        }
         let condition = match trigger {
             None => HandoverCondition::Always,
             Some(HandoverTrigger::Write { arrived_at, uncertainty }) => {

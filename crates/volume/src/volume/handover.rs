@@ -60,9 +60,11 @@ impl HandoverCondition {
     ) -> Result<(), VolumeError> {
         let refused_arrival = state.get_refused_arrival(incoming);
         match self {
-            // A forwarder of format version 4 drops the trigger, so this is either a refused call's copy
-            // or a later call. The gateway repeats it, also on the owner.
-            Self::Always if refused_arrival.is_some() => Err(VolumeError::HandoverTriggerMissing),
+            // A forwarder of format version 4 drops the trigger, so this can be the copy of a call that
+            // is refused or undecided. The gateway repeats it, also on the owner.
+            Self::Always if state.has_seen_handover_trigger(incoming) => {
+                Err(VolumeError::HandoverTriggerMissing)
+            }
             Self::Always => Ok(()),
             // The gateway has withdrawn this call or taken its refusal as final, whatever `time` is.
             Self::SourceIdleSince { arrived_at, .. } if Some(arrived_at) <= refused_arrival => {
@@ -185,6 +187,11 @@ impl Volume {
             Ok(())
         })
         .await
+    }
+
+    /// Makes this owner refuse [`HandoverCondition::Always`] for the incoming gateway `id`.
+    pub fn record_handover_trigger(&self, id: AttachmentId) {
+        self.0.state.update(|state| state.record_handover_trigger(id));
     }
 
     /// Two owners, which may be of different releases, must agree on it: one answers the attach of the

@@ -202,15 +202,14 @@ fn refusal_of_a_withdrawn_call_does_not_fail_the_next_migration() {
     }
 }
 
-async fn send_takeover(
-    cluster: &Cluster,
+fn create_request(
     state: &ResumeState,
     arrival_seconds: Option<u64>,
     age_seconds: u64,
-) -> Option<Refusal> {
+) -> HandoverRequest {
     let Export::Volume { volume, attachment } = state.export else { unreachable!() };
     let arrival = arrival_seconds.map(Duration::from_secs);
-    let mut request = HandoverRequest {
+    HandoverRequest {
         volume,
         source: state.handover_source.unwrap(),
         attachment,
@@ -221,14 +220,24 @@ async fn send_takeover(
         sent_at: arrival.unwrap_or_default() + Duration::from_secs(age_seconds),
         follows_source_end: false,
         clock_samples: Vec::new(),
-    };
-    let send_request = async |request| {
-        send_gateway_call::<Incarnation>(cluster, Call::TakeOver(request)).await.err()
-    };
-    let refusal = send_request(request.clone()).await;
+    }
+}
+
+async fn send_request(cluster: &Cluster, request: HandoverRequest) -> Option<Refusal> {
+    send_gateway_call::<Incarnation>(cluster, Call::TakeOver(request)).await.err()
+}
+
+async fn send_takeover(
+    cluster: &Cluster,
+    state: &ResumeState,
+    arrival_seconds: Option<u64>,
+    age_seconds: u64,
+) -> Option<Refusal> {
+    let mut request = create_request(state, arrival_seconds, age_seconds);
+    let refusal = send_request(cluster, request.clone()).await;
     let Some(Refusal::ClockSampleRequired { log, owner_time }) = refusal else { return refusal };
     request.clock_samples.push(OwnerClockSample { log, owner_time, received_at: request.sent_at });
-    send_request(request).await
+    send_request(cluster, request).await
 }
 
 /// A copy that was sent at once and delayed in transit reports an age of 0.
@@ -844,8 +853,77 @@ fn old_forwarder_does_not_fail_the_handover_after_a_refusal() {
     });
 }
 
+/// The new owner has asked for a sample of its clock, or waits for the source's reports.
+#[test]
+fn old_forwarder_does_not_displace_the_source_while_a_call_is_undecided() {
+    for has_sample in [false, true] {
+        run_cluster(2, async |cluster| {
+            let source = Host::attach_source(cluster).await;
+            let incoming = Host::attach_incoming(cluster, "incoming").await;
+            let state = incoming.gateway.get_resume_state();
+            cluster.sleep(10.0).await;
+            source.write_block(0, 2).await;
+            cluster.move_volume("v0", 0, 1).await;
+            let refusal = match has_sample {
+                true => send_takeover(cluster, &state, Some(100), 5).await,
+                false => send_request(cluster, create_request(&state, Some(100), 5)).await,
+            };
+            assert!(refusal.is_some());
+            let refusal = send_takeover(cluster, &state, None, 0).await;
+            assert!(matches!(refusal, Some(Refusal::Unavailable(_))), "{refusal:?}");
+            source.expect_block(0, 2).await;
+            assert_eq!(send_takeover(cluster, &state, Some(400), 0).await, None);
+        });
+    }
+}
+
 mod known_issues {
     use super::*;
+
+    /// The owner cannot distinguish that copy from the call of a gateway of format version 4.
+    #[test]
+    #[should_panic(expected = "a call without its trigger has displaced the source")]
+    fn old_forwarder_that_reaches_the_owner_first_does_not_displace_the_source() {
+        run_cluster(1, async |cluster| {
+            let source = Host::attach_source(cluster).await;
+            let incoming = Host::attach_incoming(cluster, "incoming").await;
+            let state = incoming.gateway.get_resume_state();
+            cluster.sleep(10.0).await;
+            source.write_block(0, 2).await;
+            let mut request = create_request(&state, Some(100), 5);
+            request.trigger = None;
+            let refusal = send_request(cluster, request).await;
+            assert!(refusal.is_some(), "a call without its trigger has displaced the source");
+        });
+    }
+
+    /// Each message takes 30 ms, and the write follows the source's last one by 5 ms.
+    #[test]
+    #[should_panic(expected = "the first write of a distant gateway has stalled")]
+    fn first_write_of_a_distant_gateway_is_decided_within_10_seconds() {
+        run_cluster(1, async |cluster| {
+            let source = Host::attach_source(cluster).await;
+            let incoming = Host::attach_incoming(cluster, "incoming").await;
+            let state = incoming.gateway.get_resume_state();
+            source.write_block(0, 2).await;
+            cluster.sleep(0.005).await;
+            let started_at = cluster.runtime.now();
+            let get_gateway_time = || cluster.runtime.now() - started_at;
+            let mut request = create_request(&state, Some(0), 0);
+            while get_gateway_time() < Duration::from_secs(10) {
+                request.sent_at = get_gateway_time();
+                cluster.sleep(0.03).await;
+                let refusal = send_request(cluster, request.clone()).await;
+                let Some(Refusal::ClockSampleRequired { log, owner_time }) = refusal else {
+                    return;
+                };
+                cluster.sleep(0.03).await;
+                let received_at = get_gateway_time();
+                request.clock_samples = vec![OwnerClockSample { log, owner_time, received_at }];
+            }
+            panic!("the first write of a distant gateway has stalled");
+        });
+    }
 
     /// The owner allows a thousandth of the write's age for the drift of the two clocks.
     #[test]

@@ -14,6 +14,8 @@ use crate::volume::error::VolumeError;
 const WRITE_REPORT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Each report is late by its transit time, and a link's first one meets a busy new owner.
 const EXPECTED_WRITE_REPORT_COUNT: u32 = 3;
+/// Bounds `Users::triggered_gateways`. A migration has one incoming gateway.
+const MAX_TRIGGERED_GATEWAY_COUNT: usize = 64;
 /// After a clean detach, other clients wait this long for a connected incoming gateway to take over.
 const HANDOVER_RESERVATION: Duration = Duration::from_secs(3);
 
@@ -52,6 +54,8 @@ pub(super) struct Users {
     /// The last incoming gateway that was refused because of a later write, and the latest
     /// `arrived_at` of its refused calls.
     refused_incoming: Option<(AttachmentId, Duration)>,
+    /// The incoming gateways whose calls had a trigger, the latest first.
+    triggered_gateways: Vec<AttachmentId>,
     /// The time of the last change of the attachment in this epoch, and `incoming_count` at that time.
     attachment_change: Option<(Instant, usize)>,
 }
@@ -228,6 +232,17 @@ impl State {
     /// Returns the latest `arrived_at` of the refused calls of `incoming`, by that gateway's clock.
     pub fn get_refused_arrival(&self, incoming: AttachmentId) -> Option<Duration> {
         self.users.refused_incoming.filter(|(id, _)| *id == incoming).map(|(_, arrival)| arrival)
+    }
+
+    pub fn has_seen_handover_trigger(&self, incoming: AttachmentId) -> bool {
+        self.users.triggered_gateways.contains(&incoming)
+    }
+
+    pub fn record_handover_trigger(&mut self, incoming: AttachmentId) {
+        let gateways = &mut self.users.triggered_gateways;
+        gateways.retain(|id| *id != incoming);
+        gateways.insert(0, incoming);
+        gateways.truncate(MAX_TRIGGERED_GATEWAY_COUNT);
     }
 
     pub fn record_handover_refusal(&mut self, incoming: AttachmentId, arrived_at: Duration) {

@@ -71,20 +71,42 @@ async fn check_handover_beside_readers(guest: Guest) {
 
 #[tokio::test]
 async fn write_behind_many_slow_reads_does_not_replace_a_later_write_of_the_source() {
-    check_write_behind_slow_reads(Guest::boot().await).await;
+    check_write_behind_slow_reads(Guest::boot().await, true).await;
 }
 
 #[tokio::test]
 async fn write_behind_many_slow_reads_does_not_replace_a_later_write_of_the_source_with_debugfs() {
-    check_write_behind_slow_reads(boot_guest_with_debugfs().await).await;
+    check_write_behind_slow_reads(boot_guest_with_debugfs().await, true).await;
+}
+
+#[tokio::test]
+async fn write_behind_many_slow_reads_does_not_replace_a_later_write_of_the_source_without_iostats()
+{
+    check_write_behind_slow_reads(Guest::boot().await, false).await;
+}
+
+/// A known issue: without `iostats`, the kernel does not show that the device has no write.
+#[tokio::test]
+#[should_panic(expected = "error writing '/dev/nbd0': Input/output error")]
+async fn disabled_iostats_do_not_prevent_the_handover() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let source = attach_volume(&cluster, "work --socket source").await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, "work --incoming").await;
+    guest.run_script("echo 0 >/sys/block/nbd0/queue/iostats; sleep 2").await;
+    write_chunk(&source.connect_client().await, 0, 1).await;
+    guest.run_script("sleep 1; dd if=/dev/zero of=/dev/nbd0 bs=4K count=1 oflag=direct").await;
 }
 
 /// Many more reads than tags complete while the write waits, so their count proves nothing about it.
-async fn check_write_behind_slow_reads(guest: Guest) {
+async fn check_write_behind_slow_reads(guest: Guest, has_iostats: bool) {
     let cluster = start_cluster(1, "").await;
     let source = attach_volume(&cluster, "work --socket source").await;
     let incoming = GuestGateway::attach_to_cluster(&guest, &cluster, "work --incoming").await;
     let client = source.connect_client().await;
+    if !has_iostats {
+        guest.run_script("echo 0 >/sys/block/nbd0/queue/iostats").await;
+    }
     // An incoming gateway's reads wait for a proof of ownership, so the store sets their rate.
     cluster.set_store_faults(json!({ "is_unavailable": true })).await;
     guest.run_script(&format!("{QUEUE_READS_AND_WRITE}; sleep 2")).await;
