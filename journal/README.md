@@ -88,6 +88,7 @@ Each topic lists its basic designs first.
 - [A restarted owner could not prove its exit without a peer set](owner-without-a-peer-set.md)
 - [A replaced owner committed past the seal of its rebuilt log](seal-of-a-rebuilt-log.md)
 - [The forced deletion of a damaged manifest fences its owner](unknown-owner-fence.md)
+- [A truncated member entry hid an owner from a forced deletion](truncated-member-entry-hid-an-owner.md)
 - [The takeover of a long log exceeded the memory limit](takeover-of-a-long-log.md)
 - [A replaced server could acknowledge an entry at the end of its closed log](restored-entry-at-the-seal.md)
 - [A moved volume without a client waits for its silent peer set](mark-of-a-volume-without-a-client.md)

@@ -65,8 +65,12 @@ impl UnknownOwnerFence {
     /// has restored that manifest, or no server can reply to the volume's clients.
     pub async fn repair_or_fence_owner(&self, volume: VolumeId) -> Result<(), ApiError> {
         let mut members = self.membership.list_members().await?;
-        // A server of an earlier release does not know the request.
-        members.retain(|member| member.supports_format(Feature::OwnerRepair.get_format_version()));
+        // A server of an earlier release does not know the request. After the activation none owns a
+        // volume, and a truncated member entry would exclude a current one.
+        if !self.node.store.is_feature_active(Feature::OwnerRepair) {
+            members
+                .retain(|member| member.supports_format(Feature::OwnerRepair.get_format_version()));
+        }
         let attempts = members.iter().map(|Member { incarnation: member, .. }| async move {
             let attempt = self.repair_or_fence_member(member, volume);
             let result = self.node.runtime.timeout(self.node.config.request_timeout, attempt).await;

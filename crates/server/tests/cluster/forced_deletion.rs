@@ -1,11 +1,12 @@
 //! The forced deletion of a volume whose manifest is lost while it has an owner.
 
+use bytes::Bytes;
 use snapdisk_api::{MoveVolumeRequest, RequestId};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_nbd::Client;
 use snapdisk_server::Server;
-use snapdisk_store::Operation;
+use snapdisk_store::{Operation, PutCondition, StoreBackend};
 
 use crate::harness::*;
 
@@ -29,6 +30,19 @@ async fn expect_fenced_client(client: Client) {
 fn forced_deletion_of_an_unreadable_manifest_fences_the_owner() {
     run_cluster(3, async |cluster| {
         let client = lose_owned_manifest(cluster).await;
+        cluster.delete_volume("v0", true).await.unwrap();
+        expect_fenced_client(client).await;
+    });
+}
+
+/// The length of that entry is the member's format version.
+#[test]
+fn forced_deletion_fences_an_owner_whose_member_entry_is_truncated() {
+    run_cluster(3, async |cluster| {
+        let client = lose_owned_manifest(cluster).await;
+        for entry in cluster.objects.list_objects("cluster/members/") {
+            cluster.objects.put(&entry.key, Bytes::new(), PutCondition::Always).await.unwrap();
+        }
         cluster.delete_volume("v0", true).await.unwrap();
         expect_fenced_client(client).await;
     });

@@ -1,0 +1,11 @@
+# A truncated member entry hid an owner from a forced deletion
+
+**Found by** the simulator's seed 8014 at `5377272c`.
+
+**How it showed.** The store had damaged a server's member entry, and then lost a manifest. After the forced deletion of that volume, its owner acknowledged a write.
+
+**Cause.** The length of a member entry is its server's format version, so that owner looked like an earlier release. The deletion [asks only the others](unknown-owner-fence.md).
+
+**Fix.** Once format version 5 is active, no earlier release owns a volume, so the deletion asks every member.
+
+**Test.** `forced_deletion_fences_an_owner_whose_member_entry_is_truncated`, with the mutation `truncated-member-entry-hides-owner`. The seed passes.
