@@ -11,3 +11,7 @@ Restoring the earlier request after a failed `PUT` would not have covered a cras
 **Cost.** Such a `PUT` needs `force` also if the volume has changed, so that the writes can no longer be saved. After a forced `PUT`, the other socket's state, whose attachment has ended, stays until `host free` or a forced `DELETE` of a failed attachment.
 
 **Tests.** `put_with_another_socket_does_not_skip_the_retained_writes` and `forced_delete_discards_the_retained_writes_after_a_refused_put`.
+
+**The socket of an earlier failure.** Another independent test, by a model, let the attachment fail on one socket and, after a forced `PUT`, on a second. A `PUT` without `force` for the first matched its old state, and skipped the second's writes.
+Beside another state, only the endpoint of the last `PUT` now counts as a resume (`put_with_the_socket_of_an_earlier_failure_does_not_skip_the_retained_writes`). A forced `PUT` for the first socket that is refused
+still makes it the last one; that was not tried.

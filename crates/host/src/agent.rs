@@ -282,7 +282,9 @@ impl Agent {
             let status = slot.status.lock();
             let existing = &status.registration;
             if matches!(status.phase, Phase::Ended(_)) {
-                self.check_retained_writes(name, &options)?;
+                let is_repeated = (&existing.request.socket, &existing.request.device)
+                    == (&request.socket, &request.device);
+                self.check_retained_writes(name, &options, is_repeated)?;
                 report.clone_from(&existing.report);
             } else if existing.is_detaching {
                 return Ok(SlotSelection::Detaching(slot.clone()));
@@ -326,12 +328,19 @@ impl Agent {
     }
 
     /// Fails if the failed attachment `name` has retained writes that an attach with `options` would
-    /// neither resume nor save.
-    fn check_retained_writes(&self, name: &str, options: &AttachOptions) -> Result<(), ApiError> {
+    /// neither resume nor save. `is_repeated` states that they name the endpoint of the last `PUT`.
+    fn check_retained_writes(
+        &self,
+        name: &str,
+        options: &AttachOptions,
+        is_repeated: bool,
+    ) -> Result<(), ApiError> {
         let mut records = self.list_own_records(name).map_err(|error| convert_error(&error))?;
         records.retain(|saved| saved.gateway.is_some());
-        let is_resumed = records.iter().any(|saved| is_same_endpoint(options, saved));
-        let Some(saved) = records.first().filter(|_| !is_resumed && !options.is_forced) else {
+        // A forced `PUT` leaves the state of an earlier failure, which lacks the later writes.
+        let other = records.iter().find(|saved| !is_same_endpoint(options, saved));
+        let is_resumed = is_repeated && records.iter().any(|it| is_same_endpoint(options, it));
+        let Some(saved) = other.filter(|_| !is_resumed && !options.is_forced) else {
             return Ok(());
         };
         let location =

@@ -65,3 +65,18 @@ async fn forced_delete_discards_the_retained_writes_after_a_refused_put() {
     let report = put_with_socket(&agent, "work", true).await.1;
     expect_chunk(&connect_to_report(&report).await, 0, 0).await;
 }
+
+#[tokio::test]
+async fn put_with_the_socket_of_an_earlier_failure_does_not_skip_the_retained_writes() {
+    let mut cluster = start_cluster(1, "").await;
+    let agent = fail_after_write(&mut cluster).await;
+    let client = connect_to_report(&put_with_socket(&agent, "other", true).await.1).await;
+    write_chunk(&client, 0, 2).await;
+    cluster.servers[0].process.kill();
+    client.flush().await.unwrap_err();
+    agent.wait_for_state("work", "failed").await;
+    cluster.servers[0].restart().await;
+    expect_error(put_with_socket(&agent, "work", false).await, "already_exists", "retained writes");
+    let report = put_with_socket(&agent, "other", false).await.1;
+    expect_chunk(&connect_to_report(&report).await, 0, 2).await;
+}
