@@ -537,6 +537,7 @@ Each topic lists its basic designs first.
 - [The limit of a commit on noisy machines](limit-of-noisy-machines.md)
 - [Benchmarks of format version 4 and of the commits around it](benchmarks-of-format-4.md)
 - [What the fixes of format version 5 cost](benchmarks-of-format-5.md)
+- [The last checks of format version 5](checks-of-format-5.md)
 
 ## Tests
 

@@ -28,3 +28,24 @@ The host withheld 1 to 7 CPU seconds from a run of 168 s, and the most from the 
 
 The main job of `store` volumes is unchanged, and `replicated` commits are about a quarter faster. Two costs lie outside the release's range: the failover of `store` volumes takes about 50 ms longer,
 and `replicated` volumes send 2 more PUTs a second. Neither was traced to a commit. The single commits of 0.3 to 0.8 s occur in both versions, and were not diagnosed.
+
+## After the last fixes
+
+The scheduler's treatment of reads changed after those runs. So `a43bc3ed` and `2af35b74` alternated three more times on the main job. The host withheld 17 CPU seconds from the third run of `2af35b74`, and under 2 from each other.
+
+| | `a43bc3ed` | `2af35b74` |
+|---|---|---|
+| `reference`, `store`: commit p99, ms | 83.8, 76.4, 76.6 | 76.9, 77.2, 77.8 |
+| Its read p50, ms | 0.88, 0.75, 0.75 | 0.83, 0.90, 0.92 |
+| Its PUTs a second | 283, 282, 282 | 282, 282, 282 |
+| Its cores | 1.32, 1.06, 1.09 | 1.16, 1.20, 1.24 |
+| `reference`, `replicated`: commit p50, ms | 2.05, 1.77, 1.85 | 1.58, 1.65, 1.76 |
+| Its commit p99, ms | 5.6, 3.5, 3.9 | 3.2, 3.4, 9.5 |
+| Its read p50, ms | 0.84, 0.76, 0.79 | 0.86, 0.88, 0.92 |
+| Its PUTs a second | 41, 42, 43 | 44, 45, 48 |
+| Its cores | 2.23, 1.88, 2.00 | 2.15, 2.19, 2.20 |
+| `skewed`, `store`: commit p99, ms | 77.0, 76.9, 77.1 | 77.1, 77.2, 77.1 |
+| `skewed`, `replicated`: commit p99, ms | 3.9, 3.5, 5.7 | 3.6, 3.7, 4.4 |
+
+The p99 of `store` commits is again the same. The gain of `replicated` commits is smaller here, about a tenth of the p50, and their p99 shows none. By the medians, the servers use about 10% more CPU time and a cached read takes 0.1 ms longer, which
+the first comparison did not show; the ranges overlap, except for the `replicated` reads.
