@@ -355,6 +355,7 @@ Each topic lists its basic designs first.
 - [A request of unproven age hid a failover](unproven-request-after-a-stopped-clock.md)
 - [A refused `volume set` had changed the settings](refused-update-changed-settings.md)
 - [The CLI did not name the peers that a volume waited for](cli-hid-awaited-peers.md)
+- [A move beside several drains failed with `internal`](move-with-an-unknown-result.md)
 
 ## Snapshots, compaction and GC
 
@@ -573,6 +574,7 @@ Each topic lists its basic designs first.
 - [Review of the tests that changed with the fixes of hangs and stalls](review-of-tests-of-hangs.md)
 - [The cluster tests took 12 to 20 minutes to compile](compile-time-of-the-cluster-tests.md)
 - [A QEMU guest crashed during its boot](crash-of-a-qemu-guest-during-its-boot.md)
+- [moto accepted two racing conditional PUTs](race-of-conditional-puts-in-moto.md)
 
 ## Structure and reviews
 

@@ -11,6 +11,10 @@ Independent tests, by a model, found 15 bugs in `bc7a05d4`, and then 7 in the fi
 | The scripts of the losses of `a43bc3ed`, with and without their triggers | `b69020c6` | 35 of 35, both ways |
 | Those of its hangs | `b69020c6` | 42 of 44. The others are known issues: a move at the start of an outage, and forks that are backed up one at a time. |
 | Those of its collapses under overload | `b69020c6` | 9 of 9 |
+| The fault test for 30 minutes, with both classes | `b69020c6` | Passed |
+| `scripts/test-package`, and the quick start with a socket | `2af35b74` | Passed |
+| The simulator's seeds 30000 to 34999 | `2af35b74` | Passed |
+| All tests, twice | `2af35b74` | The first run passed. Beside more load, [a move](move-with-an-unknown-result.md) and [moto](race-of-conditional-puts-in-moto.md) failed once each. |
 
 The simulator's results are [in the manual](../docs/simulation.md), and the timings in [their own entry](benchmarks-of-format-5.md).
 
