@@ -275,6 +275,7 @@ Each topic lists its basic designs first.
 - [A detach at the descriptor limit skipped the kernel's write-back](descriptor-limit-skipped-the-write-back.md)
 - [`detach --force` did not end an expired attachment, and a reload revived it](detach-after-an-expiry.md)
 - [A PUT with another socket mishandled the writes of a failed attachment](put-with-another-socket.md)
+- [A restart of the agent resumed the state of a failed source](restart-resumed-a-failed-source.md)
 - [An agent and a gateway panicked at their limit on threads](thread-limit-of-a-host.md)
 - [A slow resume failed the attachment of a deleted snapshot](slow-resume-of-a-deleted-snapshot.md)
 - [After a PUT that never committed, each DELETE of an agent waited 3 s](delete-after-an-uncommitted-put.md)

@@ -19,6 +19,7 @@ where an unreadable record let a forced attach skip its retained writes, and `ho
 Status files, attachment records and the history still count as absent after an error. For the last two that costs a `--force` or a new export name. A process that may not list `/sys/block` has no devices.
 
 **Cost.** A `DELETE` at the limit returns `unavailable` after `--api-timeout`, and continues. One unreadable record fails `host list`. If the write-back's child process starts and then fails, as when it cannot start a thread, the detach
-still continues, and reports that error.
+still continues, and reports that error, so `detach_waits_for_the_write_back_if_its_child_process_fails` is expected to fail. Repeating every failed write-back was rejected by reading:
+the kernel reports a failed write only once, so the repetition would hide it.
 
 **Tests.** `detach_at_the_descriptor_limit_waits_for_the_write_back` and `unreadable_record_is_neither_skipped_nor_freed`.

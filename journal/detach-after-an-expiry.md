@@ -12,6 +12,6 @@ The agent saves the error in the attachment's registration, a restart restores i
 option. Its device still waits, and restarting the agent is the operator's remedy.
 
 **Cost.** A field of the HTTP API. A restart no longer saves the retained writes of a failed attachment, which need its `PUT`. An agent of format version 4 saves no failure, so the upgrade's reload still resumes
-its failed attachments, unless a detach has ended them.
+its failed attachments, unless a detach has ended them (`failed_attachment_of_an_agent_of_format_4_is_not_resumed` is expected to fail).
 
 **Tests.** `detach_after_the_expiry_prevents_a_resume` and `only_a_put_resumes_a_failed_attachment`.

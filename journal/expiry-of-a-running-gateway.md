@@ -31,3 +31,6 @@ So a snapshot lacked a write that had been acknowledged before its request, and 
 
 **Tests.** `running_gateway_fails_after_a_snapshot_that_lacks_its_write`. The first bug is open again, and its test is an expected failure.
 A resume has the same gap, which no seed reaches and `resume_fails_after_a_snapshot_that_lacks_its_write` shows.
+
+A later independent test, by a model, reached that gap by a reload of a cut-off agent, which resumes a stalled device as after a crash. It stays open: refusing that resume would make a package upgrade
+discard the device's writes, also when no snapshot has been taken.

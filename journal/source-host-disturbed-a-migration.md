@@ -8,3 +8,4 @@
 | While the source's agent was down, an incoming attach on the same host resumed the source's device. | A command without `--device` matched any dead device of the volume. | The state names its agent. An incoming command without `--device` resumes only the state of its own agent, or of none. | `incoming_gateway_does_not_resume_the_device_of_a_stopped_agent` |
 
 **Limit.** Between two `attach` commands, a dead source's device still looks like that of an incoming gateway after its handover. Pass `--device` there.
+`incoming_gateway_does_not_resume_the_device_of_a_dead_source` is expected to fail.

@@ -11,7 +11,7 @@ mod slot;
 mod transfer;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -277,14 +277,14 @@ impl Agent {
     ) -> Result<SlotSelection, ApiError> {
         let options = self.create_options(name, request)?;
         let mut slots = self.slots.lock();
-        let mut report = None;
+        let (mut report, mut failure) = (None, None);
         if let Some(slot) = slots.get(name) {
             let status = slot.status.lock();
             let existing = &status.registration;
-            if matches!(status.phase, Phase::Ended(_)) {
-                let is_repeated = (&existing.request.socket, &existing.request.device)
-                    == (&request.socket, &request.device);
-                self.check_retained_writes(name, &options, is_repeated)?;
+            if let Phase::Ended(result) = &status.phase {
+                if self.check_retained_writes(existing, &options)? {
+                    failure = result.clone().err();
+                }
                 report.clone_from(&existing.report);
             } else if existing.is_detaching {
                 return Ok(SlotSelection::Detaching(slot.clone()));
@@ -317,7 +317,8 @@ impl Agent {
             let message = format!("socket {} belongs to attachment {owner}", socket.display());
             return Err(ApiError::new(ErrorCode::InUse, message));
         }
-        let registration = Registration { report, ..Registration::new(name, request.clone()) };
+        let registration =
+            Registration { report, failure, ..Registration::new(name, request.clone()) };
         self.registry.save_registration(&registration).map_err(|error| convert_error(&error))?;
         let slot = self.create_slot(registration.clone(), Phase::Attaching);
         slots.insert(registration.name, slot.clone());
@@ -327,22 +328,31 @@ impl Agent {
         Ok(SlotSelection::Matching(slot))
     }
 
-    /// Fails if the failed attachment `name` has retained writes that an attach with `options` would
-    /// neither resume nor save. `is_repeated` states that they name the endpoint of the last `PUT`.
+    /// Fails if the failed attachment `registration` has retained writes that an attach with `options` would
+    /// neither resume nor save. Returns true if a restart must not resume the endpoint of `options`, since
+    /// it would skip those writes, or report the end of an earlier attachment.
     fn check_retained_writes(
         &self,
-        name: &str,
+        registration: &Registration,
         options: &AttachOptions,
-        is_repeated: bool,
-    ) -> Result<(), ApiError> {
-        let mut records = self.list_own_records(name).map_err(|error| convert_error(&error))?;
-        records.retain(|saved| saved.gateway.is_some());
+    ) -> Result<bool, ApiError> {
+        let name = &registration.name;
+        let endpoint = registration.get_reported_endpoint();
+        let last_options = endpoint.map(|it| self.create_options(name, &it)).transpose()?;
+        let records = self.list_own_records(name).map_err(|error| convert_error(&error))?;
         // A forced `PUT` leaves the state of an earlier failure, which lacks the later writes.
-        let other = records.iter().find(|saved| !is_same_endpoint(options, saved));
-        let is_resumed = is_repeated && records.iter().any(|it| is_same_endpoint(options, it));
-        let Some(saved) = other.filter(|_| !is_resumed && !options.is_forced) else {
-            return Ok(());
+        let (last_records, other_records): (Vec<_>, Vec<_>) = records
+            .into_iter()
+            .filter(|saved| saved.gateway.is_some())
+            .partition(|saved| last_options.as_ref().is_some_and(|it| is_same_endpoint(it, saved)));
+        let has_earlier_state = other_records.iter().any(|it| is_same_endpoint(options, it));
+        let records = if last_records.is_empty() { &other_records } else { &last_records };
+        let Some(saved) = records.iter().find(|saved| !is_same_endpoint(options, saved)) else {
+            return Ok(has_earlier_state);
         };
+        if options.is_forced {
+            return Ok(has_earlier_state || !last_records.is_empty());
+        }
         let location =
             saved.get_location().map_or("a device".into(), |it| it.display().to_string());
         let message = format!(
@@ -456,9 +466,7 @@ impl Agent {
             let name = slot.status.lock().registration.name.clone();
             // A refused `PUT` may have replaced the request that named the endpoint.
             for saved in agent.list_own_records(&name)? {
-                let location = saved.get_location();
-                runtime
-                    .block_on(agent.config.inventory.free_attachment(&name, location.as_deref()))?;
+                runtime.block_on(agent.free_location(&name, saved.get_location()))?;
             }
             let mut slots = agent.slots.lock();
             if slots.get(&name).is_some_and(|it| Arc::ptr_eq(it, &slot)) {
@@ -473,9 +481,17 @@ impl Agent {
 
     /// Removes what a process has left of the attachment `slot`, which must not be running.
     async fn free_endpoint(&self, slot: &Slot) -> Result<()> {
-        let Registration { name, request, report, .. } = slot.status.lock().registration.clone();
-        let location = request.socket.or(report.and_then(|it| it.device).map(Into::into));
-        self.config.inventory.free_attachment(&name, location.as_deref()).await
+        let registration = slot.status.lock().registration.clone();
+        let location = match registration.get_reported_endpoint() {
+            Some(endpoint) => endpoint.socket.or(endpoint.device.map(Into::into)),
+            None => registration.request.socket,
+        };
+        self.free_location(&registration.name, location).await
+    }
+
+    async fn free_location(&self, name: &str, location: Option<PathBuf>) -> Result<()> {
+        let agent = self.get_name();
+        self.config.inventory.free_attachment(name, location.as_deref(), agent.as_deref()).await
     }
 
     fn create_timeout_error(&self, name: &str) -> ApiError {

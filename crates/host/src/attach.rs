@@ -46,7 +46,7 @@ pub async fn run_attachment(
 ) -> Result<()> {
     options.check_fork_source()?;
     let is_reloaded = inheritance.is_some();
-    let open = SavedState::open(options, inheritance);
+    let open = SavedState::open(options, inheritance, supervisor.may_attach());
     let saved =
         if is_reloaded { open.await? } else { supervisor.run_until_stop_request(open).await? };
     supervisor.report_control_socket();

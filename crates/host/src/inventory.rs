@@ -195,14 +195,20 @@ impl Inventory {
     }
 
     /// Frees what the dead gateway of `target` has left, also a mounted device. `location` is its
-    /// device or socket, which distinguishes the gateways of a snapshot.
+    /// device or socket, which distinguishes the gateways of a snapshot. It spares the retained writes
+    /// of a failed device of another program than `agent`.
     pub(crate) async fn free_attachment(
         &self,
         target: &str,
         location: Option<&Path>,
+        agent: Option<&str>,
     ) -> Result<()> {
         let is_volume = split_snapshot_name(target).1.is_none();
-        for entry in self.list_entries()? {
+        let entries = self.list_entries()?;
+        let mut foreign_states = self.state.list_records(target)?;
+        foreign_states.retain(|(_, saved)| saved.is_foreign_failure(agent));
+        for mut entry in entries {
+            entry.state_paths.retain(|path| foreign_states.iter().all(|(it, _)| it != path));
             let entry_location = entry.get_location().map(Path::new);
             let is_match = entry_location.map_or(is_volume, |it| Some(it) == location);
             if entry.target == target && entry.state == EntryState::Dead && is_match {

@@ -179,6 +179,9 @@ pub struct StateRecord {
     /// The agent that has started the attachment.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub agent: Option<String>,
+    /// False up to format version 4, whose agents did not set `agent`.
+    #[serde(default)]
+    pub is_agent_known: bool,
     /// The values of `--server`, or else of `--api`: another cluster may have the same `target`.
     pub cluster_addresses: Vec<String>,
     pub socket: Option<PathBuf>,
@@ -199,6 +202,12 @@ impl StateRecord {
     /// Returns the path of the socket or device.
     pub fn get_location(&self) -> Option<PathBuf> {
         self.socket.clone().or_else(|| Some(self.device.as_ref()?.get_path().to_string().into()))
+    }
+
+    /// Reports whether the state of a failed device is that of another program than `agent`. Such a
+    /// state has no device, so only its program distinguishes it from the others of its volume.
+    pub fn is_foreign_failure(&self, agent: Option<&str>) -> bool {
+        self.get_location().is_none() && self.is_agent_known && self.agent.as_deref() != agent
     }
 
     /// Returns `device` unless its configuration has ended.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, split_snapshot_name};
+use snapdisk_nbd::NbdUri;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::request::AttachmentRequest;
@@ -52,6 +53,17 @@ impl Registration {
         let device = self.report.as_ref().and_then(|report| report.device.clone());
         let device = device.or(self.request.device.clone());
         AttachmentRequest { device, force: false, ..self.request.clone() }
+    }
+
+    /// Returns a request for the socket or device that clients have used last. `request` differs from it
+    /// after a `PUT` that has failed.
+    pub fn get_reported_endpoint(&self) -> Option<AttachmentRequest> {
+        let ReadyReport { device, uri, .. } = self.report.clone()?;
+        let socket = match uri {
+            Some(uri) => Some(uri.parse::<NbdUri>().ok()?.address.strip_prefix("unix:")?.into()),
+            None => None,
+        };
+        Some(AttachmentRequest { socket, device, ..AttachmentRequest::default() })
     }
 
     pub fn is_snapshot(&self) -> bool {

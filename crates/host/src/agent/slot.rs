@@ -237,12 +237,17 @@ impl Supervisor for Slot {
             || (status.is_interrupted_start() && status.registration.is_snapshot())
     }
 
-    /// A restart that finds no report, or a clean end, assumes that no write can be lost.
+    /// A restart that finds no report, or a clean end, assumes that no write can be lost. One that
+    /// finds a failure takes the earlier report for the endpoint of the retained writes.
     fn report_ready(&self, report: ReadyReport) -> Result<()> {
         let registration = &mut self.status.lock().registration;
-        let mut updated = Registration { report: Some(report), ..registration.clone() };
+        let mut updated =
+            Registration { report: Some(report), failure: None, ..registration.clone() };
         (updated.request.force, updated.has_ended_cleanly) = (false, false);
-        if registration.report.is_none() || registration.has_ended_cleanly {
+        if registration.report.is_none()
+            || registration.has_ended_cleanly
+            || registration.failure.is_some()
+        {
             self.registry.save_registration(&updated)?;
         } else if updated != *registration {
             self.save_registration(&updated);

@@ -36,14 +36,22 @@ pub struct SavedState {
     pub has_common_address: bool,
     control: ControlSocket,
     reload_lock: Option<File>,
+    /// True if the saved record names another agent than `record`.
+    is_adopted: bool,
+    /// See [`Supervisor::may_attach`].
+    may_attach: bool,
     /// The states that have been considered before this one.
     skipped_paths: Vec<PathBuf>,
 }
 
 impl SavedState {
     /// `record.gateway` is set if there is an attachment to resume.
-    pub async fn open(options: &AttachOptions, inheritance: Option<Inheritance>) -> Result<Self> {
-        Self::select_state(options, inheritance, Vec::new()).await
+    pub async fn open(
+        options: &AttachOptions,
+        inheritance: Option<Inheritance>,
+        may_attach: bool,
+    ) -> Result<Self> {
+        Self::select_state(options, inheritance, may_attach, Vec::new()).await
     }
 
     /// Removes the directory unless a later process must resume or replace the attachment.
@@ -56,13 +64,14 @@ impl SavedState {
     /// it has left.
     pub async fn open_next(&mut self, options: &AttachOptions) -> Result<StateDirectory> {
         let skipped_paths = [&self.skipped_paths[..], &[self.directory.get_path().into()]].concat();
-        let next = Self::select_state(options, None, skipped_paths).await?;
+        let next = Self::select_state(options, None, self.may_attach, skipped_paths).await?;
         Ok(std::mem::replace(self, next).directory)
     }
 
     async fn select_state(
         options: &AttachOptions,
         mut inheritance: Option<Inheritance>,
+        may_attach: bool,
         skipped_paths: Vec<PathBuf>,
     ) -> Result<Self> {
         let socket = options.socket.as_deref().map(std::path::absolute).transpose();
@@ -75,6 +84,7 @@ impl SavedState {
             target: options.target.to_string(),
             fork_of: options.fork_of.as_ref().map(ToString::to_string),
             agent: options.agent.clone(),
+            is_agent_known: true,
             cluster_addresses: addresses.clone(),
             socket: socket.with_context(|| "cannot use --socket".into())?,
             socket_mount: options.socket.as_deref().map(identify_private_mount),
@@ -86,7 +96,7 @@ impl SavedState {
         };
         let found = match &inheritance {
             Some(inheritance) => lock_inherited_state(options, inheritance).await?,
-            None => find_dead_attachment(options, &record, &skipped_paths).await?,
+            None => find_dead_attachment(options, &record, may_attach, &skipped_paths).await?,
         };
         let (directory, saved) = match found {
             Some(found) => found,
@@ -98,6 +108,7 @@ impl SavedState {
             directory,
             is_same_endpoint: inheritance.is_some() || is_same_endpoint(options, &saved),
             has_common_address: saved.cluster_addresses.iter().any(|it| addresses.contains(it)),
+            is_adopted: saved.agent != options.agent,
             record: StateRecord {
                 fork_of: saved.fork_of,
                 device: saved.device,
@@ -106,12 +117,20 @@ impl SavedState {
             },
             inheritance,
             reload_lock: None,
+            may_attach,
             skipped_paths,
         })
     }
 
     pub fn save_record(&self) -> Result<()> {
         self.directory.write_record(&self.record)
+    }
+
+    /// Call it after a resume, which must succeed also if the state directory is full.
+    pub fn record_adoption(&self) {
+        if self.is_adopted {
+            self.save_record().unwrap_or_else(|error| tracing::warn!("{error}"));
+        }
     }
 
     pub fn create_inheritance<'a>(&'a self, socket: BorrowedFd<'a>) -> Inheritance<BorrowedFd<'a>> {

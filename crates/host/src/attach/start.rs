@@ -41,6 +41,7 @@ impl Attachment<'_> {
         match result {
             Ok(Some(gateway)) => {
                 tracing::info!("resumed the attachment");
+                self.saved.record_adoption();
                 return Ok(Some(gateway));
             }
             Ok(None) => {}

@@ -32,6 +32,11 @@ pub fn is_same_endpoint(options: &AttachOptions, saved: &StateRecord) -> bool {
         && options.device.zip(device).is_none_or(|(requested, saved)| requested == saved)
 }
 
+/// A new command may continue the attachment of another program's failed device, but a restart may not.
+fn is_resumed_by_restart(options: &AttachOptions, saved: &StateRecord) -> bool {
+    is_same_endpoint(options, saved) && !saved.is_foreign_failure(options.agent.as_deref())
+}
+
 pub async fn lock_inherited_state(
     options: &AttachOptions,
     inheritance: &Inheritance,
@@ -54,22 +59,28 @@ pub async fn lock_inherited_state(
     result.map_err(|_| HostError::StateLocked(path.clone()))?
 }
 
-/// Returns the states of the same endpoint first. Those of others matter only to `--force`. A source
-/// precedes an incoming gateway, whose state a command without `--incoming` may have to discard.
+/// Returns the state that has `options.device` connected first, and then the others of the same endpoint.
+/// Those of other endpoints matter only to `--force`. A source precedes an incoming gateway, whose state
+/// a command without `--incoming` may have to discard. `may_attach` is false in an agent's restart.
 pub async fn find_dead_attachment(
     options: &AttachOptions,
     expected: &StateRecord,
+    may_attach: bool,
     skipped_paths: &[PathBuf],
 ) -> Result<Option<(StateDirectory, StateRecord)>> {
     let ends_attachment = options.is_forced && options.target.snapshot.is_none();
-    let select_path = |(path, saved): (PathBuf, StateRecord)| {
-        let is_other_endpoint = !is_same_endpoint(options, &saved);
-        let is_selected = (ends_attachment || !is_other_endpoint) && !skipped_paths.contains(&path);
-        let is_incoming = saved.gateway.is_some_and(|state| state.handover_source.is_some());
-        is_selected.then_some(((is_other_endpoint, is_incoming), path))
-    };
-    let mut candidates: Vec<_> =
-        options.state.list_records(&expected.target)?.into_iter().filter_map(select_path).collect();
+    let is_match = if may_attach { is_same_endpoint } else { is_resumed_by_restart };
+    let mut candidates = Vec::new();
+    for (path, saved) in options.state.list_records(&expected.target)? {
+        let is_other_endpoint = !is_match(options, &saved);
+        if (ends_attachment || !is_other_endpoint) && !skipped_paths.contains(&path) {
+            let has_requested_device = options.device.is_some()
+                && !is_other_endpoint
+                && saved.find_configured_device()?.is_some();
+            let is_incoming = saved.gateway.is_some_and(|state| state.handover_source.is_some());
+            candidates.push(((is_other_endpoint, !has_requested_device, is_incoming), path));
+        }
+    }
     candidates.sort_by_key(|(order, _)| *order);
     if options.device.is_none() && !options.is_ephemeral {
         check_unique_device(options, candidates.iter().map(|(_, path)| path.as_path()))?;

@@ -9,9 +9,9 @@ use crate::attach::{Fault, VOLUME_BYTES, inject_fault, start_cluster};
 use crate::harness::{Cluster, Guest, connect_nbd};
 use crate::kernel::EXT4;
 
-/// Defines `call_agent METHOD NAME`.
+/// Defines `call_agent METHOD NAME [CURL_OPTION]...`.
 const CALL_AGENT: &str = "call_agent() {
-    curl -sS --fail-with-body --unix-socket /run/api -X $1 http://agent/v1/attachments/$2
+    curl -sS --fail-with-body --unix-socket /run/api -X $1 http://agent/v1/attachments/$2 ${@:3}
 }";
 
 async fn start_agent(guest: &Guest, cluster: &Cluster, arguments: &str) {
@@ -256,4 +256,137 @@ async fn reload_fails_if_an_attachment_cannot_disable_its_scheduler() {
     );
     let output = guest.try_run_script(&script).await;
     assert!(output.exit_code == 1 && output.text.contains("queue/scheduler"), "{output:?}");
+}
+
+async fn kill_agent(guest: &Guest) {
+    let script =
+        "kill -KILL $(<agent.pid); while [[ -e /proc/$(<agent.pid)/exe ]]; do sleep 0.05; done";
+    guest.run_script(script).await;
+}
+
+async fn kill_gateway(guest: &Guest, gateway: &GuestGateway<'_>) {
+    guest.run_script("kill -KILL $(<gateway.pid)").await;
+    gateway.wait_for_exit().await;
+}
+
+async fn start_source<'a>(guest: &'a Guest, cluster: &Cluster) -> GuestGateway<'a> {
+    GuestGateway::attach_to_cluster(guest, cluster, "work --device /dev/nbd5").await
+}
+
+/// Leaves what `source` would leave at its stall timeout: a state without a device. The file `failed-record`
+/// has the path of its record. An outage would also affect the other gateways.
+async fn fail_source(guest: &Guest, source: &GuestGateway<'_>) {
+    kill_gateway(guest, source).await;
+    let script = r#"nbd-client -d /dev/nbd5
+        grep -l /dev/nbd5 $SNAPDISK_RECORD_DIR/status/*/status.json | xargs dirname | xargs rm -r
+        grep -l '"index":5' /run/snapdisk/attachment-*/record.json >failed-record
+        sed -i 's/"device":.*,"pending_device"/"device":null,"pending_device"/' "$(<failed-record)""#;
+    guest.run_script(script).await;
+}
+
+/// Returns the attachment `work` once it is no longer `resuming`, or the error of its `GET`.
+async fn restart_agent(guest: &Guest, cluster: &Cluster) -> serde_json::Value {
+    kill_agent(guest).await;
+    start_agent(guest, cluster, "").await;
+    let script = format!(
+        "{CALL_AGENT}
+        while call_agent GET work >info 2>/dev/null && grep -q resuming info; do sleep 0.1; done; cat info"
+    );
+    serde_json::from_str(&guest.run_script(&script).await).unwrap()
+}
+
+#[tokio::test]
+async fn restart_does_not_resume_the_state_of_a_failed_source() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    fail_source(&guest, &start_source(&guest, &cluster).await).await;
+    start_agent(&guest, &cluster, "").await;
+    let body = r#"'{"incoming":true}'"#;
+    guest
+        .run_script(&format!("{CALL_AGENT}; call_agent PUT work -d {body} | grep /dev/nbd0"))
+        .await;
+    // The first write follows the first restart, and starts the handover.
+    for text in ["first", "second"] {
+        let info = restart_agent(&guest, &cluster).await;
+        assert_eq!([&info["state"], &info["device"]], ["running", "/dev/nbd0"], "{info}");
+        let script = format!("echo {text} | dd of=/dev/nbd0 bs=4K conv=sync,fsync oflag=direct");
+        guest.run_script(&script).await;
+    }
+    guest.run_script(&format!("{CALL_AGENT}; call_agent DELETE work")).await;
+    let client = connect_nbd(&cluster.servers[0], "work").await.unwrap();
+    assert_eq!(client.read(0, 6).await.unwrap(), "second");
+}
+
+#[tokio::test]
+async fn ended_attachment_neither_resumes_nor_frees_the_state_of_its_failed_successor() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    start_agent(&guest, &cluster, "").await;
+    attach_device(&guest, "work").await;
+    guest.run_script("kill -STOP $(<agent.pid)").await;
+    cluster.run_cli("detach work --force").await.expect_success();
+    fail_source(&guest, &start_source(&guest, &cluster).await).await;
+    let info = restart_agent(&guest, &cluster).await;
+    assert_eq!(info["state"], "failed", "{info}");
+    let script =
+        format!(r#"{CALL_AGENT}; call_agent DELETE work?force=true; ls "$(<failed-record)""#);
+    guest.run_script(&script).await;
+}
+
+#[tokio::test]
+async fn incoming_gateway_resumes_its_device_beside_a_failed_source() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let source = start_source(&guest, &cluster).await;
+    let (address, arguments) =
+        (&cluster.servers[0].nbd_address, "work --incoming --device /dev/nbd1");
+    let incoming = GuestGateway::attach(&guest, "incoming", address, arguments).await;
+    fail_source(&guest, &source).await;
+    guest.run_script("kill -KILL $(<incoming.pid)").await;
+    incoming.wait_for_exit().await;
+    GuestGateway::attach(&guest, "incoming", address, arguments).await;
+    guest.run_script("dd if=/dev/zero of=/dev/nbd1 bs=4K count=1 conv=fsync oflag=direct").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the incoming gateway has resumed the source's device")]
+async fn incoming_gateway_does_not_resume_the_device_of_a_dead_source() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let source = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
+    kill_gateway(&guest, &source).await;
+    let incoming = GuestGateway::attach_to_cluster(&guest, &cluster, "work --incoming").await;
+    assert_ne!(
+        incoming.device, source.device,
+        "the incoming gateway has resumed the source's device"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "the detach has discarded the kernel's cache")]
+async fn detach_waits_for_the_write_back_if_its_child_process_fails() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let (program, address) =
+        ("env LD_LIBRARY_PATH=$PWD/libraries snapdisk", &cluster.servers[0].nbd_address);
+    let arguments = "work --device /dev/nbd0";
+    let gateway =
+        GuestGateway::attach_with_program(&guest, program, "gateway", address, arguments).await;
+    // Only the detach writes the file back. The empty library fails each child process.
+    guest
+        .run_script(
+            "echo 0 >/proc/sys/vm/dirty_writeback_centisecs
+            mkfs.ext4 -q /dev/nbd0 8M; mkdir mount; mount -o commit=600 /dev/nbd0 mount; sync
+            echo cached-content >mount/file
+            mkdir libraries; touch libraries/libc.so.6; kill $(<gateway.pid)
+            until [[ -e gateway.exit ]] || grep -q libc.so.6 gateway.log; do sleep 0.1; done
+            rm -r libraries; until [[ -e gateway.exit ]]; do sleep 0.1; done",
+        )
+        .await;
+    let (_, log) = gateway.wait_for_exit().await;
+    assert!(log.contains("libc.so.6"), "no child process has failed: {log}");
+    let client = connect_nbd(&cluster.servers[0], "work").await.unwrap();
+    let content = client.read(0, 8 << 20).await.unwrap();
+    let is_saved = String::from_utf8_lossy(&content).contains("cached-content");
+    assert!(is_saved, "the detach has discarded the kernel's cache: {log}");
 }

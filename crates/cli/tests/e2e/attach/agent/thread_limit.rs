@@ -76,3 +76,15 @@ async fn gateway_serves_its_socket_at_the_thread_limit() {
     expect_working_connection(&client).await;
     assert!(gateway.process.terminate().await.success());
 }
+
+#[tokio::test]
+#[should_panic(expected = "the start has panicked")]
+async fn start_at_the_thread_limit_is_refused() {
+    let cluster = start_cluster(1, "").await;
+    for command in ["host serve --listen api", "attach work --socket s"] {
+        let arguments = format!("--nproc=0:0 {PROGRAM} {command}");
+        let output = run_command(create_user_command(&cluster, "prlimit", &arguments)).await;
+        assert!(!output.stderr.contains("panicked"), "the start has panicked: {}", output.stderr);
+        output.expect_failure("thread");
+    }
+}
