@@ -501,6 +501,8 @@ Each topic lists its basic designs first.
 - [A verified fork could not be restored](verified-fork-could-not-be-restored.md)
 - [The usage omitted reads in a move, and had a gateway's flushes instead of its clients'](usage-counts-across-moves.md)
 - [A restore gave a deleted tenant's volume to the next tenant of that name](restore-into-a-reused-tenant-name.md)
+- [A tenant's name was reused during a backup or a restore](tenant-name-reused-during-a-transfer.md)
+- [A recount forgot a volume whose entry in the tenant's index was lost](recount-forgot-a-volume.md)
 - [A failed `prune --keep` omitted the unreadable backups among the expired ones](unreadable-backups-among-the-expired.md)
 - [A repeated request for another tenant's volume got a different error](repeated-refusal-of-a-foreign-volume.md)
 

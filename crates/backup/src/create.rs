@@ -19,7 +19,7 @@ use crate::inspection::{InspectedRecord, RecordInspector};
 use crate::location::{Access, LocationClient};
 use crate::tasks::copy::CopyTask;
 use crate::tasks::scan::{ScanTask, ScannedVolume};
-use crate::tenants::read_tenants;
+use crate::tenants::{read_creation_times, read_tenants};
 use crate::volume_listing::list_all_volumes;
 
 /// Each further attempt requires that another request has completed or ended the run.
@@ -122,11 +122,20 @@ impl Coordinator<'_> {
         if let Some(backup) = self.find_own_backup(&catalog) {
             return self.read_report(backup).await.map(Some);
         }
+        let initial_times = read_creation_times(context, &self.names).await?;
         // The scan follows the attempt's number, so it sees what preceded every lower number.
         let scan = self.scan_volumes().await?;
-        let Copies { entries, transferred_bytes, mut problems } =
+        let Copies { mut entries, transferred_bytes, mut problems } =
             self.copy_volumes(&catalog, run, scan).await?;
         let tenants = read_tenants(context, &entries, self.names.is_empty(), &mut problems).await?;
+        let has_same_identity = |tenant: &String| {
+            initial_times
+                .get(tenant)
+                .is_some_and(|it| tenants.creation_times.get(tenant) == Some(it))
+        };
+        let uncertain_entries = (entries.values_mut())
+            .filter(|entry| entry.tenant.as_ref().is_some_and(|it| !has_same_identity(it)));
+        problems.extend(self.remove_deleted_volumes(uncertain_entries.collect()).await?);
         if !problems.is_empty() && !self.request.omit_failed {
             // A prune may have deleted the objects of an ended run, which then caused the problems.
             let is_open = location.read_catalog().await?.is_run_open(run);
@@ -176,6 +185,34 @@ impl Coordinator<'_> {
                 problems: index.omitted_volumes,
             })),
         }
+    }
+
+    /// Leaves each of `entries` whose volume is no longer ready only its role as a source of forks,
+    /// since the tenant that was read under its tenant's name may be another customer. A volume that is
+    /// still ready has prevented the deletion of its tenant. Returns the failed volumes.
+    async fn remove_deleted_volumes(
+        &mut self,
+        mut entries: Vec<&mut IndexEntry>,
+    ) -> Result<Vec<Problem>, ApiError> {
+        entries.retain(|entry| entry.name.is_some());
+        let create_task = |entry: &&mut IndexEntry| {
+            Some(ScanTask::IndexEntry(entry.name.clone()?, entry.record.get_volume()))
+        };
+        let tasks = Vec::from_iter(entries.iter().filter_map(create_task));
+        if tasks.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.dispatcher.stop_progress();
+        let mut problems = Vec::new();
+        for (entry, result) in entries.into_iter().zip(self.dispatcher.run_tasks(tasks).await?) {
+            let Some(name) = entry.name.take_if(|_| !matches!(result, Ok(Some(_)))) else {
+                continue;
+            };
+            entry.tenant = None;
+            let missing = (!self.names.is_empty()).then(|| create_missing_volume_error(&name));
+            problems.extend(result.err().or(missing).map(|error| describe_problem(name, error)));
+        }
+        Ok(problems)
     }
 
     fn find_own_backup<'c>(&self, catalog: &'c Catalog) -> Option<&'c Backup> {

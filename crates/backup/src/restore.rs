@@ -15,7 +15,7 @@ use crate::family::plan_levels;
 use crate::format::{Index, UNKNOWN_CLUSTER};
 use crate::list::{Selection, select_volumes};
 use crate::location::{Access, LocationClient};
-use crate::tasks::restore::{ReleaseTask, RestoreTask};
+use crate::tasks::restore::{ReleaseTask, RestoreTask, RestoredVolume, TenantRestoreTask};
 use crate::tasks::scan::ScanTask;
 use crate::tenants::{create_tenants, list_tenant_names, mark_deleted_tenants, plan_tenants};
 use crate::volume_listing::has_user_volume;
@@ -72,6 +72,7 @@ pub async fn restore_backup<
         selection: &selection,
         new_name: request.new_name.as_deref(),
         restored_ids: BTreeMap::new(),
+        tenant_creation_times: BTreeMap::new(),
     };
     let pending = restorer.find_pending_volumes().await?;
     let volume_tenants = list_tenant_names(&selection, &pending);
@@ -97,6 +98,7 @@ pub async fn restore_backup<
     }
     revoke_tenants(plan.reused_names).await?;
     create_tenants(context, &selection, plan.missing_names).await?;
+    restorer.tenant_creation_times = plan.creation_times;
     // The export records of this cluster know nothing of the clients of the other's names.
     let mut client_marker = None;
     let keeps_names = request.new_name.as_ref().is_none_or(|name| names.contains(name));
@@ -153,6 +155,8 @@ struct Restorer<'a> {
     dispatcher: Dispatcher<'a>,
     /// The cluster's volume for each volume of the backup that has been restored.
     restored_ids: BTreeMap<VolumeId, VolumeId>,
+    /// See [`crate::tenants::TenantPlan::creation_times`].
+    tenant_creation_times: BTreeMap<String, u64>,
     report: RestoreBackupReport,
 }
 
@@ -228,7 +232,7 @@ impl Restorer<'_> {
                 }
             };
             let tasks = Vec::from_iter(level.iter().copied().map(create_task));
-            let results = self.dispatcher.run_tasks(tasks.clone()).await?;
+            let results = self.run_restore_tasks(tasks.clone()).await?;
             for (task, result) in tasks.into_iter().zip(results) {
                 match result {
                     Ok(restored) => {
@@ -250,6 +254,22 @@ impl Restorer<'_> {
             temporary_ids.extend(self.find_temporary_volumes().await?);
         }
         self.release_fork_sources(temporary_ids).await
+    }
+
+    async fn run_restore_tasks(
+        &mut self,
+        tasks: Vec<RestoreTask>,
+    ) -> Result<Vec<Result<RestoredVolume, ApiError>>, ApiError> {
+        let find_time = |task: &RestoreTask| {
+            let tenant = self.selection.entries[&task.origin.volume].tenant.as_ref();
+            self.tenant_creation_times.get(tenant.filter(|_| !task.is_temporary)?).copied()
+        };
+        // A server of the previous release executes only these.
+        if tasks.iter().all(|task| find_time(task).is_none()) {
+            return self.dispatcher.run_tasks(tasks).await;
+        }
+        let add_time = |task| TenantRestoreTask { tenant_creation_time: find_time(&task), task };
+        self.dispatcher.run_tasks(tasks.into_iter().map(add_time).collect()).await
     }
 
     /// Returns the temporary volumes that an interrupted request for the same volumes has left.

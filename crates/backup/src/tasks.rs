@@ -11,6 +11,8 @@ use futures::FutureExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, BackupLocation};
+use snapdisk_format::Feature;
+use snapdisk_store::Store;
 
 use crate::Context;
 use crate::location::{Access, LocationClient};
@@ -56,6 +58,7 @@ define_tasks! {
     Verify(verify::VerifyTask) -> u64,
     Restore(restore::RestoreTask) -> restore::RestoredVolume,
     Release(restore::ReleaseTask) -> (),
+    TenantRestore(restore::TenantRestoreTask) -> restore::RestoredVolume,
 }
 
 pub(crate) trait TypedTask {
@@ -71,6 +74,14 @@ pub struct TaskBatch {
     pub(crate) location: BackupLocation,
     pub(crate) access: Access,
     pub(crate) tasks: Vec<(usize, Task)>,
+}
+
+impl TaskBatch {
+    /// Reports whether every server of the format version that is active in `store` can decode it.
+    pub fn is_distributable(&self, store: &Store) -> bool {
+        store.is_feature_active(Feature::TenantRestores)
+            || !self.tasks.iter().any(|(_, task)| matches!(task, Task::TenantRestore(_)))
+    }
 }
 
 #[derive(Serialize, Deserialize)]

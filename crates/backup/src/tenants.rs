@@ -1,11 +1,13 @@
 //! The tenants of a backup. It stores their quotas; their ledgers follow from the restored volumes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use snapdisk_api::{
     ApiError, CatalogError, ErrorCode, Problem, RequestId, list_tenant_revocations,
 };
+use snapdisk_catalog::find_volume;
 use snapdisk_catalog::tenants::{
     QuotaChange, create_deletion_marker, create_tenant, list_deletion_markers,
 };
@@ -43,9 +45,7 @@ pub(crate) async fn read_tenants(
     }
     if has_all_tenants {
         deletions = list_deletion_markers(&context.store, None).await?;
-        for object in context.store.list_all(TENANTS_PREFIX, None).await?.iter() {
-            names.extend(object.key.strip_prefix(TENANTS_PREFIX).map(str::to_owned));
-        }
+        names.extend(list_all_tenants(context).await?);
     }
     let read_tenant = |name: String| async move {
         let key = get_tenant_key(&name);
@@ -75,12 +75,43 @@ pub(crate) async fn read_tenants(
     Ok(Tenants { quotas, deletions, creation_times })
 }
 
+async fn list_all_tenants(context: &Context) -> Result<BTreeSet<String>, ObjectError> {
+    let listing = context.store.list_all(TENANTS_PREFIX, None).await?;
+    let names = listing.iter().filter_map(|object| object.key.strip_prefix(TENANTS_PREFIX));
+    Ok(names.map(str::to_owned).collect())
+}
+
+/// Returns the times of creation of the tenants of `volume_names` or, for no names, of all tenants.
+/// It omits a tenant that it cannot read.
+pub(crate) async fn read_creation_times(
+    context: &Context,
+    volume_names: &[String],
+) -> Result<BTreeMap<String, u64>, ObjectError> {
+    let store = &context.store;
+    let find_tenant =
+        |name: String| async move { find_volume(store, &name).await.ok()?.value.tenant };
+    let names = if volume_names.is_empty() {
+        list_all_tenants(context).await?
+    } else {
+        let reads = stream::iter(volume_names.to_vec()).map(find_tenant);
+        reads.buffered(MAX_CONCURRENT_TENANTS).filter_map(ready).collect().await
+    };
+    let read_time = |name: String| async move {
+        let record = read_record::<TenantRecord>(store, &get_tenant_key(&name)).await.ok()??;
+        (!record.is_deleted).then_some((name, record.created_at_unix_seconds))
+    };
+    let reads = stream::iter(names).map(read_time).buffered(MAX_CONCURRENT_TENANTS);
+    Ok(reads.filter_map(ready).collect().await)
+}
+
 /// What a restore has to do about the tenants of a backup.
 #[derive(Default)]
 pub(crate) struct TenantPlan {
     pub missing_names: BTreeSet<String>,
     /// The missing tenants whose name may have been another customer's since the backup.
     pub reused_names: BTreeSet<String>,
+    /// The time of creation, in Unix seconds, of the tenant that may get the volumes of each name.
+    pub creation_times: BTreeMap<String, u64>,
 }
 
 /// Fails if an existing tenant among `volume_tenants` may be another customer than the backup's,
@@ -131,6 +162,7 @@ pub(crate) async fn plan_tenants(
                     );
                     return Err(ApiError::new(ErrorCode::FailedPrecondition, message));
                 }
+                plan.creation_times.insert(name, created_at);
             }
             _ => {
                 if record.is_some()
@@ -139,6 +171,7 @@ pub(crate) async fn plan_tenants(
                 {
                     plan.reused_names.insert(name.clone());
                 }
+                plan.creation_times.insert(name.clone(), get_creation_time(selection, &name));
                 plan.missing_names.insert(name);
             }
         }

@@ -493,7 +493,7 @@ impl Creator {
         let next = match content {
             Some(mut ready) => {
                 volume.apply(&mut ready);
-                Box::pin(self.admit_volume(draft, &ready)).await?;
+                Box::pin(self.admit_volume(draft, &ready, volume.tenant_creation_time)).await?;
                 ready.finish_creation(request_id.0);
                 record_request(&mut ready, request_id);
                 if let Some(owner) = volume.first_owner

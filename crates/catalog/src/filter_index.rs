@@ -107,6 +107,21 @@ async fn delete_label_entries(
     Ok(())
 }
 
+/// Reports whether `key` is missing although `volume` needs it. The label may have been replaced, or
+/// the volume deleted, since the caller took `key` from [`Manifest::list_filter_index_keys`].
+pub async fn is_filter_entry_lost(
+    store: &Store,
+    volume: VolumeId,
+    key: &str,
+) -> Result<bool, ObjectError> {
+    if store.get(key).await?.is_some() {
+        return Ok(false);
+    }
+    let current = read_manifest(store, volume).await?;
+    Ok(current.state == VolumeState::Ready
+        && current.list_filter_index_keys().iter().any(|it| it == key))
+}
+
 /// Restores the lost entries of a ready volume, and deletes those of a tombstone. `marked_entries`
 /// are from a listing of the volume's objects. Returns the number of requests.
 pub async fn maintain_filter_indexes(
@@ -118,12 +133,7 @@ pub async fn maintain_filter_indexes(
     match manifest.state {
         VolumeState::Ready => {
             for key in &keys {
-                // The label may have been replaced, or the volume deleted, since `manifest` was read.
-                if store.get(key).await?.is_none()
-                    && let current = read_manifest(store, manifest.id).await?
-                    && current.state == VolumeState::Ready
-                    && current.list_filter_index_keys().contains(key)
-                {
+                if is_filter_entry_lost(store, manifest.id, key).await? {
                     tracing::warn!(key, "replacing a missing index entry");
                     store.create_immutable(key, Bytes::new()).await?;
                 }

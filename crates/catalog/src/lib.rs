@@ -44,7 +44,8 @@ pub use errors::{
     create_unknown_result_error,
 };
 pub use filter_index::{
-    LabelChanges, LabelIndexUpdate, create_label_changes, get_label_values, maintain_filter_indexes,
+    LabelChanges, LabelIndexUpdate, create_label_changes, get_label_values, is_filter_entry_lost,
+    maintain_filter_indexes,
 };
 pub use first_owner::FirstOwner;
 pub use limits::{BACKGROUND_LIMIT_FACTOR, MAX_SNAPSHOT_COUNT, MAX_VOLUME_SIZE_BYTES};

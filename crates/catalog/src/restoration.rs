@@ -101,10 +101,12 @@ impl Creator {
 
     /// Gives the draft its name, and `content`, which is a result of [`Manifest::create_backup_copy`]
     /// with the new roots. Returns `None` if the caller must start again.
+    /// See [`NewVolume::tenant_creation_time`].
     pub async fn finish_restore(
         &self,
         draft: RestoreDraft,
         content: Manifest,
+        tenant_creation_time: Option<u64>,
     ) -> Result<Option<Manifest>, CatalogError> {
         let (name, stored) = (draft.manifest.name.clone(), &draft.manifest);
         let (free_name, request_id) = loop {
@@ -136,8 +138,11 @@ impl Creator {
             predecessor,
             ..content
         };
-        let volume =
-            NewVolume { is_temporary: ready.is_temporary, ..NewVolume::from(&*stored.name) };
+        let volume = NewVolume {
+            is_temporary: ready.is_temporary,
+            tenant_creation_time,
+            ..NewVolume::from(&*stored.name)
+        };
         self.finish_creation(request_id, volume, stored, Some(ready)).await
     }
 

@@ -57,6 +57,8 @@ pub struct NewVolume<'a> {
     pub first_owner: Option<&'a dyn FirstOwner>,
     /// In a fork, `None` stands for the source's tenant.
     pub tenant: Option<&'a str>,
+    /// In Unix seconds. If set, a tenant of that name with another time of creation is refused.
+    pub tenant_creation_time: Option<u64>,
     pub labels: &'a Labels,
 }
 
@@ -85,6 +87,7 @@ impl<'a> From<&'a str> for NewVolume<'a> {
             is_temporary: false,
             first_owner: None,
             tenant: None,
+            tenant_creation_time: None,
             labels: &NO_LABELS,
         }
     }

@@ -62,6 +62,8 @@ pub enum Feature {
     SecondaryShard,
     /// A takeover raises [`crate::log::LogState::acknowledged_end`] before it replaces a seal.
     RecordedRestores,
+    /// The task that restores a volume only into the tenant with a given time of creation.
+    TenantRestores,
 }
 
 /// A request needs a [`Feature`] whose format version the cluster has not activated.
@@ -111,7 +113,7 @@ impl Feature {
             Self::PeerConfirmation => 4,
             Self::AttachedForks => 4,
             Self::Tenants => 4,
-            Self::LabeledUpdates => 5,
+            Self::LabeledUpdates | Self::TenantRestores => 5,
             Self::SecondaryShard | Self::RecordedRestores => 5,
             Self::Handover => 4,
             Self::GatewayIdleTime | Self::ContentSalt | Self::FlushReports => 5,

@@ -12,7 +12,7 @@ use crate::manifest::{IoTotals, Label, Manifest};
 
 pub const TENANTS_PREFIX: &str = "tenants/";
 const DELETION_MARKER_PREFIX: &str = "tenant-deletions/";
-const TENANT_INDEX_PREFIX: &str = "tenant-index/";
+pub const TENANT_INDEX_PREFIX: &str = "tenant-index/";
 const LABEL_INDEX_PREFIX: &str = "labels/";
 
 /// A tenant's quota, and the ledger of what its volumes use.

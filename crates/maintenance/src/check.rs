@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::{OptionFuture, join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use snapdisk_blockmap::map::read_segment_table;
-use snapdisk_catalog::{find_missing_index_key, read_indexed_manifest};
+use snapdisk_catalog::{find_missing_index_key, is_filter_entry_lost, read_indexed_manifest};
 use snapdisk_format::catalog::{IndexEntry, NameRecord, Pin, get_name_key};
 use snapdisk_format::envelope::VersionRecord;
 use snapdisk_format::keys::{
@@ -342,13 +342,16 @@ impl Maintainer {
         }
         let key = get_name_key(&manifest.name);
         let NameRecord { volume } = read_required_record(&self.store, &key).await?.value;
-        if volume == manifest.id {
-            return Ok(());
+        if volume != manifest.id {
+            let message = format!("it names volume {volume}, expected {}", manifest.id);
+            return Err(report_inconsistency(key, message));
         }
-        Err(report_inconsistency(
-            key,
-            format!("it names volume {volume}, expected {}", manifest.id),
-        ))
+        for key in manifest.list_filter_index_keys() {
+            if is_filter_entry_lost(&self.store, manifest.id, &key).await? {
+                return Err(ObjectError::Missing { key });
+            }
+        }
+        Ok(())
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{
     ApiError, BackupList, BackupLocation, BackupReport, BackupVolumeInfo, CatalogError,
@@ -65,6 +66,14 @@ impl TaskDistributor for BackupService {
         batches: Vec<TaskBatch>,
         consume: &mut (dyn FnMut(TaskResults) + Send),
     ) -> Result<(), ApiError> {
+        if !batches.iter().all(|batch| batch.is_distributable(&self.cluster.node.store)) {
+            let runs = stream::iter(batches).map(|batch| run_task_batch(&self.context, batch));
+            let mut runs = runs.buffer_unordered(CONCURRENT_BATCHES_PER_MEMBER);
+            while let Some(results) = runs.try_next().await? {
+                consume(results);
+            }
+            return Ok(());
+        }
         let requests = batches.into_iter().map(RunBackupTasks);
         self.distributor
             .distribute_requests(self, requests, CONCURRENT_BATCHES_PER_MEMBER, consume)

@@ -52,12 +52,34 @@ pub(crate) struct RestoredVolume {
     pub transferred_bytes: u64,
 }
 
+/// A restore that fails if the name of the volume's tenant has passed to another tenant.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct TenantRestoreTask {
+    pub task: RestoreTask,
+    /// In Unix seconds. `None` for a volume without a tenant.
+    pub tenant_creation_time: Option<u64>,
+}
+
+impl TenantRestoreTask {
+    pub(super) async fn execute(self, worker: &Worker) -> Result<RestoredVolume, ApiError> {
+        self.task.restore_volume(worker, self.tenant_creation_time).await
+    }
+}
+
 impl RestoreTask {
-    pub(super) async fn execute(mut self, worker: &Worker) -> Result<RestoredVolume, ApiError> {
+    pub(super) async fn execute(self, worker: &Worker) -> Result<RestoredVolume, ApiError> {
+        self.restore_volume(worker, None).await
+    }
+
+    async fn restore_volume(
+        mut self,
+        worker: &Worker,
+        tenant_creation_time: Option<u64>,
+    ) -> Result<RestoredVolume, ApiError> {
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
-            match self.attempt_restore(worker).await {
+            match self.attempt_restore(worker, tenant_creation_time).await {
                 Ok(Some(restored)) => return Ok(restored),
                 Ok(None) if attempt_count < MAX_ATTEMPT_COUNT => {}
                 Ok(None) => {
@@ -86,6 +108,7 @@ impl RestoreTask {
     async fn attempt_restore(
         &self,
         worker: &Worker,
+        tenant_creation_time: Option<u64>,
     ) -> Result<Option<RestoredVolume>, CatalogError> {
         let context = &worker.context;
         let (mut manifest, mut packs) = worker.read_complete_record(self.record).await?;
@@ -123,7 +146,7 @@ impl RestoreTask {
                 return result.map(|_| None);
             }
         };
-        let created = context.creator.finish_restore(draft, content).await?;
+        let created = context.creator.finish_restore(draft, content, tenant_creation_time).await?;
         let transferred_bytes = writer.transferred_bytes.load(Ordering::Relaxed);
         Ok(created.map(|created| RestoredVolume { id: created.id, transferred_bytes }))
     }

@@ -16,6 +16,7 @@ use crate::filter_index::{create_empty_objects, maintain_filter_indexes};
 use crate::request_ids::check_refused_ids;
 use crate::tenants::{
     PendingChange, QuotaDecision, QuotaRequest, QuotaRouter, check_creation_quota,
+    check_tenant_identity,
 };
 use crate::{Edit, NewVolume};
 
@@ -53,6 +54,7 @@ impl Creator {
         &self,
         draft: &Versioned<Manifest>,
         content: &Manifest,
+        tenant_creation_time: Option<u64>,
     ) -> Result<(), CatalogError> {
         let Self { runtime, store, config, .. } = self;
         let reserve = async {
@@ -60,7 +62,13 @@ impl Creator {
             let router = self.quota_router.as_deref().ok_or_else(|| {
                 CatalogError::Internal("this creator has no router for quota requests".to_owned())
             })?;
-            reserve_quota(runtime, store, config, router, request).await
+            let tenant = request.tenant.clone();
+            reserve_quota(runtime, store, config, router, request).await?;
+            // The reservation prevents the tenant's deletion for as long as `draft` can become ready.
+            match tenant_creation_time {
+                Some(expected_time) => check_tenant_identity(store, &tenant, expected_time).await,
+                None => Ok(()),
+            }
         };
         let keys = content.list_filter_index_keys();
         let (indexing, reservation) = join(create_empty_objects(store, &keys), reserve).await;

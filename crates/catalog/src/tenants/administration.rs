@@ -1,14 +1,17 @@
 //! The life cycle of a tenant.
 
+use std::collections::BTreeSet;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use snapdisk_format::cluster::MAX_REQUEST_ID_COUNT;
 use snapdisk_format::manifest::VolumeState;
 use snapdisk_format::tenant::{
-    Charge, TenantRecord, get_tenant_index_prefix, get_tenant_key, parse_filter_index_key,
+    Charge, TENANT_INDEX_PREFIX, TenantRecord, get_tenant_index_prefix, get_tenant_key,
+    parse_filter_index_key,
 };
 use snapdisk_model::{CatalogError, MutationError, RequestId, validate_name};
 use snapdisk_records::{
-    ObjectError, SwapOutcome, VersionedRecord, find_record_damage, swap_record,
+    ObjectError, SwapOutcome, VersionedRecord, find_record_damage, list_complete_index, swap_record,
 };
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
@@ -17,7 +20,7 @@ use super::transaction::{
     MAX_CONCURRENT_READS, Transaction, create_missing_tenant_error, read_tenant_record,
     replace_tenant_record, select_settled_charge,
 };
-use crate::read_indexed_manifest;
+use crate::{maintain_filter_indexes, read_indexed_manifest};
 
 /// A tenant's own requests can supersede each attempt of a long change, such as a recount.
 const MAX_ATTEMPT_COUNT: usize = 20;
@@ -78,6 +81,10 @@ pub async fn create_tenant<F: Future<Output = Result<(), CatalogError>>>(
     quota.apply(&mut created);
     if let Some(damage) = find_record_damage::<TenantRecord>(store, &get_tenant_key(name)).await? {
         let mut record = TenantRecord { request_ids: vec![request_id.0], ..created.clone() };
+        // A new tenant has neither a record nor an entry, and must not pay for a scan of all volumes.
+        if damage.get_etag().is_some() || has_index_entry(store, name).await? {
+            Box::pin(repair_tenant_index(store, name)).await?;
+        }
         count_volumes(store, name, &mut record).await?;
         record.advance_version(runtime);
         match damage.get_etag() {
@@ -105,6 +112,9 @@ pub async fn update_tenant(
     quota: QuotaChange,
     should_recount: bool,
 ) -> Result<TenantState, CatalogError> {
+    if should_recount && !read_tenant_record(store, name).await?.is_deleted {
+        Box::pin(repair_tenant_index(store, name)).await?;
+    }
     change_tenant(runtime, store, request_id, name, |mut record| async move {
         if record.is_deleted {
             return Err(create_missing_tenant_error(name));
@@ -175,6 +185,33 @@ async fn change_tenant<F: Future<Output = Result<TenantRecord, CatalogError>>>(
     let message =
         format!("the requests of tenant {name} have superseded {MAX_ATTEMPT_COUNT} attempts");
     Err(CatalogError::Unavailable(message))
+}
+
+async fn has_index_entry(store: &Store, name: &str) -> Result<bool, ObjectError> {
+    Ok(!store.list_page(&get_tenant_index_prefix(name), None).await?.objects.is_empty())
+}
+
+/// Replaces the lost entries of the tenant `name`, from the manifests of the volumes that no tenant's
+/// index has. A count that omitted a volume would permit the tenant's deletion.
+async fn repair_tenant_index(store: &Store, name: &str) -> Result<(), ObjectError> {
+    let mut entries = list_complete_index(store).await?;
+    let listing = store.list_all(TENANT_INDEX_PREFIX, None).await?;
+    let indexed_entries: BTreeSet<_> =
+        listing.iter().filter_map(|object| parse_filter_index_key(&object.key)).collect();
+    entries.retain(|entry| !indexed_entries.contains(entry));
+    let repairs = stream::iter(entries).map(|entry| async move {
+        match read_indexed_manifest(store, &entry).await {
+            Ok(Some(it))
+                if it.state == VolumeState::Ready && it.tenant.as_deref() == Some(name) =>
+            {
+                maintain_filter_indexes(store, &it, &[]).await.map(drop)
+            }
+            // Only the manifest names the tenant, and an unrelated volume must not block the count.
+            Err(error) if error.is_damage() => Ok(()),
+            result => result.map(drop),
+        }
+    });
+    repairs.buffer_unordered(MAX_CONCURRENT_READS).try_collect().await
 }
 
 /// Sets the settled charges of `record` from the manifests, and deletes the entries of dead volumes.

@@ -21,4 +21,4 @@ pub use administration::{
 pub use deletion_markers::{create_deletion_marker, list_deletion_markers};
 pub use ledger::{QuotaLedger, QuotaRouter};
 pub use request::{PendingChange, QuotaDecision, QuotaRequest};
-pub(crate) use transaction::check_creation_quota;
+pub(crate) use transaction::{check_creation_quota, check_tenant_identity};

@@ -59,6 +59,22 @@ pub(super) fn create_missing_tenant_error(name: &str) -> CatalogError {
     CatalogError::NotFound(format!("tenant {name} does not exist"))
 }
 
+/// Fails unless the tenant `name` was created at `expected_time`, in Unix seconds.
+pub(crate) async fn check_tenant_identity(
+    store: &Store,
+    name: &str,
+    expected_time: u64,
+) -> Result<(), CatalogError> {
+    let actual_time = read_tenant_record(store, name).await?.created_at_unix_seconds;
+    if actual_time == expected_time {
+        return Ok(());
+    }
+    Err(CatalogError::FailedPrecondition(format!(
+        "tenant {name} was created again during this request, and may be another customer: its \
+         time of creation is {actual_time}, expected {expected_time}"
+    )))
+}
+
 /// Fails if the tenant of the new volume `content` does not exist, or lacks the quota. Writes nothing.
 pub(crate) async fn check_creation_quota(
     runtime: &Runtime,

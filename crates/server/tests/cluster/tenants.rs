@@ -1,5 +1,7 @@
 //! Tenants: quotas, filtered lists and usage.
 
+mod name_reuse;
+
 use std::time::Duration;
 
 use bytes::Bytes;
