@@ -503,6 +503,7 @@ Each topic lists its basic designs first.
 - [A restore gave a deleted tenant's volume to the next tenant of that name](restore-into-a-reused-tenant-name.md)
 - [A tenant's name was reused during a backup or a restore](tenant-name-reused-during-a-transfer.md)
 - [A recount forgot a volume whose entry in the tenant's index was lost](recount-forgot-a-volume.md)
+- [A restore showed a template's deleted snapshot to tenants](restore-exposed-a-deleted-snapshot.md)
 - [A failed `prune --keep` omitted the unreadable backups among the expired ones](unreadable-backups-among-the-expired.md)
 - [A repeated request for another tenant's volume got a different error](repeated-refusal-of-a-foreign-volume.md)
 

@@ -332,17 +332,20 @@ impl Collector<'_> {
 
     /// A hidden snapshot of the current head costs no space, and serves later forks. Retiring
     /// another one makes its unfinished forks start again, so they get the creation timeout.
+    /// A restore keeps the sources of its forks with `is_temporary` and a time of creation in the future.
     async fn retire_fork_sources(&mut self) -> Result<(), CatalogError> {
         let Maintainer { runtime, creation_config, .. } = self.maintainer;
+        let unix_seconds = runtime.get_unix_time().as_secs();
         let outdated = self.manifest.snapshots.iter().filter(|snapshot| {
             snapshot.kind == SnapshotKind::Hidden
                 && !snapshot.is_retired
+                && (!snapshot.is_temporary || snapshot.created_at_unix_seconds <= unix_seconds)
                 && (&snapshot.root, snapshot.size_bytes)
                     != (&self.manifest.root, self.manifest.size_bytes)
         });
         let Some(newest) = outdated.clone().next_back() else { return Ok(()) };
         if !self.is_dry_run {
-            let age = runtime.get_unix_time().as_secs().abs_diff(newest.created_at_unix_seconds);
+            let age = unix_seconds.abs_diff(newest.created_at_unix_seconds);
             runtime.sleep(creation_config.timeout.saturating_sub(Duration::from_secs(age))).await;
         }
         let ids = outdated.map(|snapshot| snapshot.id).collect();

@@ -151,7 +151,8 @@ impl RestoreTask {
         Ok(created.map(|created| RestoredVolume { id: created.id, transferred_bytes }))
     }
 
-    /// Makes the sources of forks temporary snapshots, since a collector soon retires hidden ones.
+    /// Makes the sources of forks temporary snapshots, since a collector soon retires other hidden ones.
+    /// They are visible only in a temporary volume, which no tenant's credential covers.
     fn prepare_manifest(&self, manifest: &mut Manifest, unix_seconds: u64) {
         let expiry_start = unix_seconds + FORK_SOURCE_LIFETIME_SECONDS;
         if self.is_temporary {
@@ -165,10 +166,12 @@ impl RestoreTask {
             };
         }
         for snapshot in &mut manifest.snapshots {
-            if snapshot.kind == SnapshotKind::Hidden || self.is_temporary {
+            if self.is_temporary {
                 snapshot.name = format!("{FORK_SOURCE_PREFIX}{}", snapshot.id);
-                (snapshot.kind, snapshot.is_temporary) = (SnapshotKind::Manual, true);
-                snapshot.created_at_unix_seconds = expiry_start;
+                snapshot.kind = SnapshotKind::Manual;
+            }
+            if snapshot.kind == SnapshotKind::Hidden || self.is_temporary {
+                (snapshot.is_temporary, snapshot.created_at_unix_seconds) = (true, expiry_start);
             }
         }
     }
@@ -296,8 +299,10 @@ impl ReleaseTask {
     pub(super) async fn execute(self, worker: &Worker) -> Result<(), ApiError> {
         let context = &worker.context;
         let manifest = read_manifest(&context.store, self.0).await?;
-        let sources = manifest.iterate_visible_snapshots().filter(|snapshot| {
-            snapshot.is_temporary && snapshot.name.starts_with(FORK_SOURCE_PREFIX)
+        // The previous release restores them as visible snapshots.
+        let sources = manifest.snapshots.iter().filter(|it| {
+            (it.is_temporary && !it.is_retired)
+                && (it.kind == SnapshotKind::Hidden || it.name.starts_with(FORK_SOURCE_PREFIX))
         });
         let ids = Vec::from_iter(sources.map(|snapshot| snapshot.id));
         let edit = if manifest.state == VolumeState::Ready && manifest.is_temporary {

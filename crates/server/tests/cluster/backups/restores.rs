@@ -157,6 +157,39 @@ async fn create_fork_of_live_volume(cluster: &Cluster) {
 }
 
 #[test]
+fn interrupted_restore_keeps_the_source_of_a_fork_without_a_visible_snapshot() {
+    run_cluster(1, async |cluster| {
+        let content = create_full_volume(cluster, "base").await;
+        cluster.add_fork("base", None, "fork").await;
+        cluster.write_generation("base", &mut content.clone(), 0..1, 2).await;
+        cluster.back_up_all().await;
+        for name in ["base", "fork"] {
+            cluster.remove_volume(name).await;
+        }
+        let request = RestoreBackupRequest { location: get_location(), ..Default::default() };
+        let (server, process) = (cluster.nodes[0].server.clone(), cluster.nodes[0].process.clone());
+        let pause_after_base = move |progress: snapdisk_api::Progress| {
+            if progress.completed_volume_count == 1 {
+                process.pause();
+            }
+        };
+        let call = async move { server.backups.restore_backup(request, &pause_after_base).await };
+        let _task = cluster.nodes[0].process.get_runtime().spawn(call);
+        cluster.sleep(30.0).await;
+        cluster.kill_node(0);
+        cluster.nodes[0] = cluster.start_node(0).await;
+        assert_eq!(cluster.read_manifest("base").await.iterate_visible_snapshots().count(), 0);
+
+        cluster.collect_and_check().await;
+        let report = cluster.request_restore(Default::default()).await.unwrap();
+        assert_eq!((report.existing_volume_count, report.restored_volume_count), (1, 1));
+        assert!(report.transferred_bytes < FULL_BYTES / 8, "{}", report.transferred_bytes);
+        assert!(cluster.read_manifest("base").await.snapshots.iter().all(|it| it.is_retired));
+        assert!(cluster.has_content("fork", &content).await);
+    });
+}
+
+#[test]
 #[should_panic(expected = "the restore has copied the fork's source again")]
 fn fork_of_a_live_volume_that_is_restored_after_it_shares_its_blocks() {
     run_cluster(1, async |cluster| {
