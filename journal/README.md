@@ -190,7 +190,9 @@ Each topic lists its basic designs first.
 - [A delayed call for the handover displaced a continued source](delayed-call-for-the-handover.md)
 - [Writes that wait for the tags of an incoming device](waiters-for-a-devices-tags.md)
 - [An old forwarder displaced the source while a call was undecided](old-forwarder-of-an-undecided-handover.md)
-- [Disabled I/O statistics hid a waiting write](disabled-iostats-hid-a-waiting-write.md)
+- [Disabled I/O statistics hid a waiting write](disabled-iostats-hid-a-waiting-write.md) (partly superseded)
+- [A device's write of unknown age counted as new](write-of-unknown-age.md)
+- [Enabling I/O statistics hid a waiting write](enabled-iostats-hid-a-waiting-write.md)
 - [A distant destination stalls its first write](distant-destination-stalls-its-first-write.md)
 - [A change of a queue attribute deadlocked an incoming gateway](queue-attribute-deadlocked-a-gateway.md)
 - [A rejected gateway blocked its device for a day](rejected-gateway-blocked-its-device.md)

@@ -1,5 +1,7 @@
 # Disabled I/O statistics hid a waiting write
 
+Partly superseded by [the rule for an unknown age](write-of-unknown-age.md) and [the samples of the socket](enabled-iostats-hid-a-waiting-write.md).
+
 **Found by** an independent test, by a model.
 
 **How it showed.** On Linux 6.1, an incoming device with `queue/iostats` at 0 had a write behind 140 stalled reads. After the partition that write replaced a block that the source had saved 5 s after it.

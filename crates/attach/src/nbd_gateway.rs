@@ -11,7 +11,7 @@ use snapdisk_gateway::{
     ClientKind, Gateway, GatewayConfig, GatewayError, GatewayStatistics, QueuedDevice, ResumeState,
     StartMode,
 };
-use snapdisk_nbd::{ExportInfo, Features, ServerTransmission};
+use snapdisk_nbd::{ExportInfo, Features, ReplyQueue, ServerTransmission};
 use snapdisk_protocol::gateway::Export;
 use snapdisk_runtime::{Connection, Disk, Listener, Network, Runtime, Task};
 use tokio::sync::oneshot;
@@ -203,7 +203,11 @@ impl NbdGateway {
     }
 
     /// Serves a client that skips the handshake, as the kernel does, until the task is dropped.
-    pub(crate) fn serve_transmission(&self, connection: Connection) -> Task<ConnectionEnd> {
+    pub(crate) fn serve_transmission(
+        &self,
+        connection: Connection,
+        inspect_replies: impl FnOnce(&ReplyQueue) + Send + 'static,
+    ) -> Task<ConnectionEnd> {
         let (runtime, device) = (self.runtime.clone(), self.device.clone());
         self.runtime.spawn(async move {
             // A kernel device has one connection, so it meets the single-writer rule without a check.
@@ -211,6 +215,7 @@ impl NbdGateway {
                 .create_guard(connection.count_unread_bytes.clone(), 0);
             let connection = guard.monitor_connection(connection);
             let transmission = ServerTransmission::new(connection, Features::default());
+            inspect_replies(&transmission.replies);
             serve_requests(&runtime, &device, transmission, &guard, ClientKind::Kernel).await
         })
     }

@@ -164,9 +164,10 @@ impl<C: Completion> QueuedDevice<C> {
     }
 
     /// Requests the handover for a kernel device's write, which may have waited for a paused or dead gateway.
+    /// Without a recorded time, as in a state of format version 4, it can be as old as the host's boot.
     pub fn register_kernel_write(&self) {
         let now = self.runtime.now();
-        let time = self.queue.lock().get_write_time().unwrap_or(now);
+        let time = self.queue.lock().get_write_time().unwrap_or_default();
         self.handover_gate.register_device_write(Arrival { time, uncertainty: now - time });
     }
 

@@ -22,6 +22,7 @@ use super::error::{DeviceError, describe_error, ignore_absence};
 use super::idle_monitor::start_idle_monitor;
 use super::netlink::{ConnectParameters, NbdNetlink};
 use super::request_load::{RequestLoad, is_resize_blocking};
+use super::request_sampler::{RequestSample, RequestSampler};
 use super::scheduler::open_active_scheduler;
 use super::sector_size::get_device_size_bytes;
 use super::socket::{
@@ -119,7 +120,7 @@ impl Driver {
                 limit: MAX_STALL_TIMEOUT,
             });
         }
-        let (kernel_socket, connection) = DeviceConnection::create(gateway)?;
+        let (kernel_socket, connection) = DeviceConnection::create(gateway, true)?;
         let reconnect_timeout =
             if is_resumable { config.stall_timeout } else { VOLATILE_RECONNECT_TIMEOUT };
         let request_timeout = match is_resumable || config.stall_timeout > MAX_REQUEST_STALL_TIMEOUT
@@ -128,6 +129,7 @@ impl Driver {
             false => config.stall_timeout + REQUEST_TIMEOUT_MARGIN,
         };
         let identifier = backend_identifier.clone();
+        gateway.get_device().record_idle_kernel_device(gateway.get_runtime().now());
         let result = self.run_command(move |netlink| {
             connect_when_closed(
                 netlink,
@@ -180,7 +182,7 @@ impl Driver {
                 // The previous program may have had a shorter default. The driver would then fail
                 // requests while the device still counts as resumable.
                 self.reconfigure_device(gateway, &identity, None).await?;
-                DeviceConnection::start(gateway, socket)?
+                DeviceConnection::start(gateway, socket, false)?
             }
             None => self.replace_socket(gateway, &identity).await?,
         };
@@ -232,7 +234,7 @@ impl Driver {
         open_active_scheduler(&identity.path.get_name())
             .map_err(describe_error("disabling the I/O scheduler"))?;
         for _ in 0..BUSY_RETRY_COUNT {
-            let (kernel_socket, connection) = DeviceConnection::create(gateway)?;
+            let (kernel_socket, connection) = DeviceConnection::create(gateway, false)?;
             self.reconfigure_device(gateway, identity, Some(kernel_socket)).await?;
             if !(connection.is_closed)() {
                 return Ok(connection);
@@ -309,19 +311,25 @@ impl DeviceIdentity {
 
 /// Follows a device from socket to socket, and keeps none of them open.
 #[derive(Clone, Default)]
-pub struct SocketProbe(Arc<parking_lot::Mutex<Option<WeakCloseProbe>>>);
+pub struct SocketProbe(Arc<parking_lot::Mutex<Option<(WeakCloseProbe, Weak<RequestSampler>)>>>);
 
 type WeakCloseProbe = Weak<dyn Fn() -> bool + Send + Sync>;
 
 impl SocketProbe {
     /// Reports whether the driver has a socket of this process, and has not closed it.
     pub fn is_open(&self) -> bool {
-        self.0.lock().as_ref().and_then(Weak::upgrade).is_some_and(|is_closed| !is_closed())
+        self.0.lock().as_ref().and_then(|it| it.0.upgrade()).is_some_and(|is_closed| !is_closed())
+    }
+
+    /// Returns `None` unless the socket is open, and has received no modification.
+    fn sample_requests(&self) -> Option<RequestSample> {
+        let sampler = self.0.lock().as_ref()?.1.upgrade()?;
+        sampler.take_sample().filter(|_| self.is_open())
     }
 }
 
 struct DeviceConnection {
-    socket: UnixStream,
+    socket: Arc<UnixStream>,
     /// `None` once it has ended.
     task: Option<Task<ConnectionEnd>>,
     /// The command that passes the other end of `socket` to the driver, until it has returned.
@@ -332,25 +340,37 @@ struct DeviceConnection {
     /// The last time at which the socket is known to have been open.
     open_at: Instant,
     tracker: RequestTracker,
+    sampler: Arc<RequestSampler>,
     /// A stop ends `task`, once that has answered every request that it has begun to read.
     input: Arc<InputControl>,
 }
 
 impl DeviceConnection {
     /// Also returns the kernel's end.
-    fn create(gateway: &NbdGateway) -> Result<(UnixStream, Self), DeviceError> {
+    fn create(
+        gateway: &NbdGateway,
+        is_first_socket: bool,
+    ) -> Result<(UnixStream, Self), DeviceError> {
         let (kernel_socket, socket) =
             UnixStream::pair().map_err(describe_error("creating a socket"))?;
         enlarge_send_buffer(&kernel_socket).map_err(describe_error("SO_SNDBUF"))?;
-        Ok((kernel_socket, Self::start(gateway, socket)?))
+        Ok((kernel_socket, Self::start(gateway, socket, is_first_socket)?))
     }
 
-    fn start(gateway: &NbdGateway, socket: UnixStream) -> Result<Self, DeviceError> {
-        let tracker = RequestTracker::default();
+    fn start(
+        gateway: &NbdGateway,
+        socket: UnixStream,
+        is_first_socket: bool,
+    ) -> Result<Self, DeviceError> {
+        let (socket, tracker) = (Arc::new(socket), RequestTracker::default());
         let (connection, input) = create_connection(&socket, tracker.clone(), || true)
             .map_err(describe_error("registering a socket"))?;
         let is_closed = connection.is_peer_closed.clone();
-        let task = gateway.serve_transmission(connection);
+        let sampler =
+            Arc::new(RequestSampler::new(socket.clone(), tracker.clone(), is_first_socket));
+        let task_sampler = sampler.clone();
+        let task =
+            gateway.serve_transmission(connection, move |it| task_sampler.set_reply_queue(it));
         Ok(Self {
             socket,
             task: Some(task),
@@ -359,18 +379,20 @@ impl DeviceConnection {
             probe: SocketProbe::default(),
             open_at: Instant::now(),
             tracker,
+            sampler,
             input,
         })
     }
 
     /// Call it once the driver has the other end of `socket`.
     fn update_probe(&self) {
-        *self.probe.0.lock() = Some(Arc::downgrade(&self.is_closed));
+        *self.probe.0.lock() =
+            Some((Arc::downgrade(&self.is_closed), Arc::downgrade(&self.sampler)));
     }
 
     async fn start_idle_monitor(&self, gateway: &NbdGateway, path: DevicePath) -> Task<()> {
         let probe = self.probe.clone();
-        start_idle_monitor(gateway, path, move || probe.is_open()).await
+        start_idle_monitor(gateway, path, move || probe.sample_requests()).await
     }
 
     /// Returns once the device has been disconnected. The driver also closes its socket without that,
@@ -428,7 +450,7 @@ impl DeviceConnection {
         reconnect_timeout: Duration,
     ) -> Result<(), DeviceError> {
         let DeviceIdentity { path, backend_identifier, .. } = identity.clone();
-        let (kernel_socket, connection) = Self::create(gateway)?;
+        let (kernel_socket, connection) = Self::create(gateway, false)?;
         let netlink = driver.netlink.clone();
         *self = Self { probe: self.probe.clone(), ..connection };
         self.reconnection = Some(tokio::task::spawn_blocking(move || {
@@ -498,7 +520,7 @@ impl Device {
         let output = (stop.is_ok() && is_resumable).then(|| replace_program(socket.as_fd()));
         let (probe, open_at) = (self.connection.probe.clone(), self.connection.open_at);
         self.connection =
-            DeviceConnection { probe, open_at, ..DeviceConnection::start(gateway, socket)? };
+            DeviceConnection { probe, open_at, ..DeviceConnection::start(gateway, socket, false)? };
         self.connection.update_probe();
         Ok(output)
     }

@@ -10,6 +10,7 @@ use snapdisk_runtime::Task;
 
 use super::device_path::DevicePath;
 use super::request_load::read_counters;
+use super::request_sampler::RequestSample;
 use super::scheduler::is_scheduler_disabled;
 use crate::nbd_gateway::NbdGateway;
 
@@ -20,11 +21,12 @@ const MIN_IDLE_SAMPLE_COUNT: u32 = 4;
 struct IdleMonitor<F> {
     gateway: NbdGateway,
     path: DevicePath,
-    is_socket_open: F,
+    sample_requests: F,
+    previous_sample: Option<RequestSample>,
     idle_sample_count: u32,
 }
 
-impl<F: Fn() -> bool> IdleMonitor<F> {
+impl<F: Fn() -> Option<RequestSample>> IdleMonitor<F> {
     /// Returns false once the handover has taken place.
     async fn take_next_sample(&mut self) -> bool {
         let (runtime, device) = (self.gateway.get_runtime(), self.gateway.get_device());
@@ -33,10 +35,17 @@ impl<F: Fn() -> bool> IdleMonitor<F> {
         }
         runtime.sleep(SAMPLE_INTERVAL).await;
         let (now, path) = (runtime.now(), self.path);
-        let is_idle = (self.is_socket_open)()
-            && !tokio::task::spawn_blocking(move || may_have_pending_write(path))
-                .await
-                .unwrap_or(true);
+        let sample = (self.sample_requests)();
+        let is_unchanged = std::mem::replace(&mut self.previous_sample, sample) == sample;
+        let is_idle = match sample {
+            Some(sample) => {
+                let check = move || may_have_unsent_write(path, sample, is_unchanged);
+                // A waiter for a tag can send its write during the check.
+                !tokio::task::spawn_blocking(check).await.unwrap_or(true)
+                    && (self.sample_requests)().is_some()
+            }
+            None => false,
+        };
         self.idle_sample_count = if is_idle { self.idle_sample_count + 1 } else { 0 };
         if self.idle_sample_count >= MIN_IDLE_SAMPLE_COUNT {
             device.record_idle_kernel_device(now);
@@ -45,20 +54,27 @@ impl<F: Fn() -> bool> IdleMonitor<F> {
     }
 }
 
-/// Reports whether the driver has sent a write or a discard that is unanswered, or may hold one that
-/// waits for a tag. It is also true if `inflight` is unreadable, or `queue/iostats` disables it.
+/// Reports whether the driver may hold a write or a discard that the current socket has not received:
+/// one of an earlier socket, or one that waits for a tag. It is also true if `inflight` is unreadable.
+/// `is_unchanged` says that `sample` equals the previous one.
 ///
 /// It must not run on the thread that serves the device: a change of a queue attribute holds the lock
 /// of all attributes while it waits for the device's requests.
-fn may_have_pending_write(path: DevicePath) -> bool {
+fn may_have_unsent_write(path: DevicePath, sample: RequestSample, is_unchanged: bool) -> bool {
     let [read_count, write_count] = read_counters(path, "inflight")[..] else { return true };
+    if read_counters(path, "queue/iostats") != [1] {
+        // `inflight` is disabled, so only a device without any request is known to have no write.
+        return write_count > 0
+            || !(sample.is_first_socket && is_unchanged && sample.unanswered_count == 0);
+    }
+    // `inflight` omits the requests that were queued while `iostats` was 0.
+    let read_count = read_count.max(sample.unanswered_count);
     // The kernel wakes the waiters in batches, so one free tag proves nothing.
     let are_tags_used =
         || read_counters(path, "queue/nr_requests").first() <= Some(&(2 * read_count));
     // A waiter can get its tag between the first sample of `inflight` and that of the waiters.
     let has_no_write = || read_counters(path, "inflight").get(1) == Some(&0);
     write_count > 0
-        || read_counters(path, "queue/iostats") != [1]
         || read_count > 0 && are_tags_used() && !(has_no_tag_waiter(path) && has_no_write())
 }
 
@@ -77,10 +93,16 @@ fn has_no_tag_waiter(path: DevicePath) -> bool {
 pub(super) async fn start_idle_monitor(
     gateway: &NbdGateway,
     path: DevicePath,
-    is_socket_open: impl Fn() -> bool + Send + 'static,
+    sample_requests: impl Fn() -> Option<RequestSample> + Send + 'static,
 ) -> Task<()> {
-    let mut monitor =
-        IdleMonitor { gateway: gateway.clone(), path, is_socket_open, idle_sample_count: 0 };
+    let previous_sample = sample_requests();
+    let mut monitor = IdleMonitor {
+        gateway: gateway.clone(),
+        path,
+        sample_requests,
+        previous_sample,
+        idle_sample_count: 0,
+    };
     for _ in 0..MIN_IDLE_SAMPLE_COUNT {
         monitor.take_next_sample().await;
     }

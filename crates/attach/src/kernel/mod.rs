@@ -13,6 +13,7 @@ mod netlink;
 mod operation;
 mod readahead;
 mod request_load;
+mod request_sampler;
 mod scheduler;
 mod sector_size;
 mod socket;

@@ -12,6 +12,8 @@ use std::time::Duration;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, recv};
 use snapdisk_nbd::{Command, Request};
 use snapdisk_runtime::Connection;
 use snapdisk_runtime::system::create_unread_bytes_probe;
@@ -24,6 +26,8 @@ use super::socket_io::{SocketReader, SocketWriter};
 pub const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 const REPLY_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const HEADER_BYTES: usize = Request::HEADER_BYTES;
+/// Exceeds the headers of the driver's 128 requests.
+const PEEK_BYTES: usize = 8192;
 /// Holds a large request or reply, so that its sender need not wait for each part to be read.
 const SEND_BUFFER_BYTES: usize = 1 << 20;
 
@@ -146,11 +150,28 @@ impl RequestTracker {
         }
         position.has_disconnect
     }
+
+    /// Counts the requests that have arrived at `socket`, read or unread. Returns `None` if one of
+    /// them is a modification, or if the unread ones are unknown.
+    pub fn count_requests_if_read_only(&self, socket: &UnixStream) -> Option<u64> {
+        // The lock excludes a concurrent read of `socket`.
+        let (read_position, mut buffer) = (self.0.lock(), [0; PEEK_BYTES]);
+        let length = match recv(socket, &mut buffer, RecvFlags::PEEK | RecvFlags::DONTWAIT) {
+            Ok((length, _)) => length,
+            Err(Errno::AGAIN) => 0,
+            Err(_) => return None,
+        };
+        let mut position = read_position.clone();
+        position.track_requests(&buffer[..length]);
+        (length < PEEK_BYTES && !position.has_modification).then_some(position.request_count)
+    }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct RequestPosition {
     has_disconnect: bool,
+    has_modification: bool,
+    request_count: u64,
     /// The part of the current header that has been read.
     header: Vec<u8>,
     /// The unread part of the current payload.
@@ -177,6 +198,8 @@ impl RequestPosition {
             // The reader of the stream reports an invalid header.
             if let Ok((_, request)) = Request::decode(header) {
                 self.has_disconnect |= request.command == Command::Disconnect;
+                self.has_modification |= request.command.is_modification();
+                self.request_count += 1;
                 if request.command == Command::Write {
                     self.payload_bytes = request.get_payload_length() as usize;
                 }

@@ -48,6 +48,7 @@ struct Shared {
 struct State {
     replies: VecDeque<Reply>,
     sender_count: usize,
+    started_reply_count: u64,
     writer: Option<Waker>,
     has_writer_ended: bool,
 }
@@ -95,6 +96,7 @@ impl Shared {
             return Poll::Pending;
         }
         output.extend(state.replies.drain(..reply_count));
+        state.started_reply_count += reply_count as u64;
         Poll::Ready(reply_count > 0)
     }
 }
@@ -114,6 +116,12 @@ impl ReplyQueue {
     pub fn create_pending_probe(&self) -> impl Fn() -> bool + Send + Sync + use<> {
         let shared = self.0.shared.clone();
         move || shared.capacity.available_permits() < CAPACITY_BYTES as usize
+    }
+
+    /// Returns a function that counts the replies that have been written, or are being written.
+    pub fn create_reply_count_probe(&self) -> impl Fn() -> u64 + Send + Sync + use<> {
+        let shared = self.0.shared.clone();
+        move || shared.state.lock().started_reply_count
     }
 
     /// Waits until the connection can buffer the reply. Await it before executing the request,

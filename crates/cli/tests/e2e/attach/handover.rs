@@ -1,5 +1,6 @@
 //! `attach --incoming`, with clients of a socket, a kernel device and the live migration of a QEMU guest.
 
+mod resumed_devices;
 mod tag_waiters;
 
 use std::path::{Path, PathBuf};

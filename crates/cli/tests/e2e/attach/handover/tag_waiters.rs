@@ -9,6 +9,8 @@ use crate::attach::socket::{attach_volume, expect_chunk, write_chunk};
 use crate::attach::start_cluster;
 use crate::harness::Guest;
 
+pub(super) const DISABLE_IOSTATS: &str = "echo 0 >/sys/block/nbd0/queue/iostats";
+
 /// Leaves 100 reads and then one write waiting in the kernel, which has 4 tags for them.
 const QUEUE_READS_AND_WRITE: &str = r#"echo 4 >/sys/block/nbd0/queue/nr_requests
 /usr/bin/python3 - <<'END' &>requests.log &
@@ -71,23 +73,33 @@ async fn check_handover_beside_readers(guest: Guest) {
 
 #[tokio::test]
 async fn write_behind_many_slow_reads_does_not_replace_a_later_write_of_the_source() {
-    check_write_behind_slow_reads(Guest::boot().await, true).await;
+    check_write_behind_slow_reads(Guest::boot().await, Iostats::Unchanged).await;
 }
 
 #[tokio::test]
 async fn write_behind_many_slow_reads_does_not_replace_a_later_write_of_the_source_with_debugfs() {
-    check_write_behind_slow_reads(boot_guest_with_debugfs().await, true).await;
+    check_write_behind_slow_reads(boot_guest_with_debugfs().await, Iostats::Unchanged).await;
 }
 
 #[tokio::test]
 async fn write_behind_many_slow_reads_does_not_replace_a_later_write_of_the_source_without_iostats()
 {
-    check_write_behind_slow_reads(Guest::boot().await, false).await;
+    check_write_behind_slow_reads(Guest::boot().await, Iostats::Disabled).await;
 }
 
-/// A known issue: without `iostats`, the kernel does not show that the device has no write.
 #[tokio::test]
-#[should_panic(expected = "error writing '/dev/nbd0': Input/output error")]
+async fn write_behind_many_slow_reads_is_ordered_if_iostats_are_disabled_before_the_attach() {
+    let guest = Guest::boot().await;
+    guest.run_script(DISABLE_IOSTATS).await;
+    check_write_behind_slow_reads(guest, Iostats::Unchanged).await;
+}
+
+#[tokio::test]
+async fn write_behind_many_slow_reads_is_ordered_if_iostats_are_enabled_during_its_wait() {
+    check_write_behind_slow_reads(Guest::boot().await, Iostats::Reenabled).await;
+}
+
+#[tokio::test]
 async fn disabled_iostats_do_not_prevent_the_handover() {
     let guest = Guest::boot().await;
     let cluster = start_cluster(1, "").await;
@@ -98,19 +110,44 @@ async fn disabled_iostats_do_not_prevent_the_handover() {
     guest.run_script("sleep 1; dd if=/dev/zero of=/dev/nbd0 bs=4K count=1 oflag=direct").await;
 }
 
+/// A known issue: without `iostats`, the kernel does not show the requests of an earlier socket.
+#[tokio::test]
+#[should_panic(expected = "error writing '/dev/nbd0': Input/output error")]
+async fn disabled_iostats_do_not_prevent_the_handover_after_a_reload() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let source = attach_volume(&cluster, "work --socket source").await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, "work --incoming").await;
+    guest.run_script(&format!("{DISABLE_IOSTATS}; snapdisk reload; sleep 2")).await;
+    write_chunk(&source.connect_client().await, 0, 1).await;
+    guest.run_script("sleep 1; dd if=/dev/zero of=/dev/nbd0 bs=4K count=1 oflag=direct").await;
+}
+
+/// The changes of `queue/iostats` after the attach.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Iostats {
+    Unchanged,
+    Disabled,
+    /// It is disabled while the requests are queued, and enabled while they stall.
+    Reenabled,
+}
+
 /// Many more reads than tags complete while the write waits, so their count proves nothing about it.
-async fn check_write_behind_slow_reads(guest: Guest, has_iostats: bool) {
+async fn check_write_behind_slow_reads(guest: Guest, iostats: Iostats) {
     let cluster = start_cluster(1, "").await;
     let source = attach_volume(&cluster, "work --socket source").await;
     let incoming = GuestGateway::attach_to_cluster(&guest, &cluster, "work --incoming").await;
     let client = source.connect_client().await;
-    if !has_iostats {
-        guest.run_script("echo 0 >/sys/block/nbd0/queue/iostats").await;
+    if iostats != Iostats::Unchanged {
+        guest.run_script(DISABLE_IOSTATS).await;
     }
     // An incoming gateway's reads wait for a proof of ownership, so the store sets their rate.
     cluster.set_store_faults(json!({ "is_unavailable": true })).await;
     guest.run_script(&format!("{QUEUE_READS_AND_WRITE}; sleep 2")).await;
     let end_outage = async {
+        if iostats == Iostats::Reenabled {
+            guest.run_script("echo 1 >/sys/block/nbd0/queue/iostats").await;
+        }
         tokio::time::sleep(Duration::from_secs(1)).await;
         cluster.set_store_faults(json!({ "latency": "100ms" })).await;
     };
