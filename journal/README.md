@@ -193,6 +193,7 @@ Each topic lists its basic designs first.
 - [Disabled I/O statistics hid a waiting write](disabled-iostats-hid-a-waiting-write.md) (partly superseded)
 - [A device's write of unknown age counted as new](write-of-unknown-age.md)
 - [Enabling I/O statistics hid a waiting write](enabled-iostats-hid-a-waiting-write.md)
+- [A new reader failed a correct migration](new-reader-failed-a-migration.md)
 - [A distant destination stalls its first write](distant-destination-stalls-its-first-write.md)
 - [A change of a queue attribute deadlocked an incoming gateway](queue-attribute-deadlocked-a-gateway.md)
 - [A rejected gateway blocked its device for a day](rejected-gateway-blocked-its-device.md)

@@ -327,10 +327,11 @@ impl WriteGuard {
         !has_request && self.count_backlog_bytes() == 0
     }
 
-    /// Returns a lower bound for the arrival of the current request.
+    /// Returns a lower bound for the arrival of the requests that have not been submitted.
     pub fn get_earliest_arrival(&self) -> Instant {
-        let arrival = self.filter.state.lock().order.get_socket(self.id).get_earliest_arrival();
-        arrival.unwrap_or_default()
+        let mut state = self.filter.state.lock();
+        let socket = state.order.get_socket(self.id);
+        socket.get_earliest_arrival().unwrap_or_else(|| socket.get_earliest_unread_time())
     }
 
     fn count_backlog_bytes(&self) -> u64 {
@@ -376,5 +377,22 @@ impl Drop for WriteGuard {
         let mut state = self.filter.state.lock();
         state.order.remove_socket(self.id);
         state.connections.remove(&self.id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use snapdisk_runtime::system::create_runtime;
+
+    use super::*;
+
+    #[test]
+    fn unsampled_input_of_a_new_connection_has_arrived_after_its_accept() {
+        let runtime = create_runtime();
+        let filter = AbandonedWriteFilter::new(runtime.clone(), None, false, false);
+        let start_time = runtime.now();
+        let guard = filter.create_guard(Arc::new(|| Request::HEADER_BYTES as u64), 0);
+        assert!(!guard.is_idle());
+        assert!((start_time..=runtime.now()).contains(&guard.get_earliest_arrival()));
     }
 }

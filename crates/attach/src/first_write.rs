@@ -39,9 +39,16 @@ impl<'a> FirstWriteGuard<'a> {
         device: &'a QueuedDevice<ClientReply>,
         client_kind: ClientKind,
         is_peer_closed: &'a PeerCloseProbe,
+        guard: &WriteGuard,
     ) -> Self {
         let gate = device.get_handover_gate();
-        let (is_confirmed, client) = (gate.is_open().into(), gate.register_client(client_kind));
+        let earliest_arrival = match client_kind {
+            ClientKind::Socket => guard.get_earliest_arrival(),
+            // The driver can hold requests that are older than its socket.
+            ClientKind::Kernel => Instant::default(),
+        };
+        let is_confirmed = gate.is_open().into();
+        let client = gate.register_client(client_kind, earliest_arrival);
         let idle_at = Mutex::default();
         Self { runtime, device, gate, client_kind, is_peer_closed, is_confirmed, idle_at, client }
     }

@@ -48,10 +48,11 @@ pub(crate) async fn serve_requests(
     let ServerTransmission { requests, replies, writer, features, is_peer_closed, .. } =
         transmission;
     let is_peer_closed = &is_peer_closed;
-    let first_write_guard = &FirstWriteGuard::new(runtime, device, client_kind, is_peer_closed);
     // Otherwise an old write of another connection would cancel the writes that precede a DISC.
     guard.clear_recent_ranges_if_open(is_peer_closed);
     guard.start_transmission();
+    let first_write_guard =
+        &FirstWriteGuard::new(runtime, device, client_kind, is_peer_closed, guard);
     let follow_other_writes = async {
         loop {
             guard.wait_for_open_check().await;

@@ -119,10 +119,11 @@ impl HandoverGate {
         self.0.lock().last_source_write.is_some_and(|written_at| written_at < time)
     }
 
-    pub fn register_client(&self, kind: ClientKind) -> ClientRegistration<'_> {
+    /// Each write of the client has arrived after `idle_at`.
+    pub fn register_client(&self, kind: ClientKind, idle_at: Instant) -> ClientRegistration<'_> {
         self.0.update(|state| {
             state.next_client_id += 1;
-            state.clients.insert(state.next_client_id, (kind, Instant::default()));
+            state.clients.insert(state.next_client_id, (kind, idle_at));
             ClientRegistration { gate: self, id: state.next_client_id }
         })
     }
@@ -182,7 +183,8 @@ mod tests {
         let (gate, source_end) = (HandoverGate::default(), Instant(Duration::from_secs(2)));
         let are_clients_idle = || gate.wait_for_idle_clients(source_end).now_or_never().is_some();
         assert!(!are_clients_idle());
-        let [first, second] = [(); 2].map(|()| gate.register_client(ClientKind::Socket));
+        let [first, second] =
+            [(); 2].map(|()| gate.register_client(ClientKind::Socket, Instant::default()));
         first.record_idle_time(source_end);
         second.record_idle_time(Instant(Duration::from_secs(1)));
         assert!(!are_clients_idle(), "a client can have an unread write from before source_end");

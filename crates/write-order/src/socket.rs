@@ -288,12 +288,17 @@ impl SocketState {
         self.arrivals.end_request();
     }
 
-    /// Reports whether another connection has written since the last [`Self::record_open`].
     /// Returns a lower bound for the arrival of the oldest known request that has not been submitted.
     pub fn get_earliest_arrival(&self) -> Option<Instant> {
         self.arrivals.get_oldest_arrival().map(|arrival| arrival.earliest)
     }
 
+    /// Returns a lower bound for the arrival of the requests that have not begun, sampled or not.
+    pub fn get_earliest_unread_time(&self) -> Instant {
+        self.arrivals.get_earliest_unread_time()
+    }
+
+    /// Reports whether another connection has written since the last [`Self::record_open`].
     pub fn has_recent_writes(&self) -> bool {
         !self.recent_ranges.is_empty()
     }

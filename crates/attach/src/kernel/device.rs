@@ -311,19 +311,26 @@ impl DeviceIdentity {
 
 /// Follows a device from socket to socket, and keeps none of them open.
 #[derive(Clone, Default)]
-pub struct SocketProbe(Arc<parking_lot::Mutex<Option<(WeakCloseProbe, Weak<RequestSampler>)>>>);
+pub struct SocketProbe(Arc<parking_lot::Mutex<Option<WeakProbes>>>);
 
-type WeakCloseProbe = Weak<dyn Fn() -> bool + Send + Sync>;
+struct WeakProbes {
+    is_closed: Weak<dyn Fn() -> bool + Send + Sync>,
+    sampler: Weak<RequestSampler>,
+}
 
 impl SocketProbe {
     /// Reports whether the driver has a socket of this process, and has not closed it.
     pub fn is_open(&self) -> bool {
-        self.0.lock().as_ref().and_then(|it| it.0.upgrade()).is_some_and(|is_closed| !is_closed())
+        self.0
+            .lock()
+            .as_ref()
+            .and_then(|it| it.is_closed.upgrade())
+            .is_some_and(|is_closed| !is_closed())
     }
 
     /// Returns `None` unless the socket is open, and has received no modification.
     fn sample_requests(&self) -> Option<RequestSample> {
-        let sampler = self.0.lock().as_ref()?.1.upgrade()?;
+        let sampler = self.0.lock().as_ref()?.sampler.upgrade()?;
         sampler.take_sample().filter(|_| self.is_open())
     }
 }
@@ -386,8 +393,10 @@ impl DeviceConnection {
 
     /// Call it once the driver has the other end of `socket`.
     fn update_probe(&self) {
-        *self.probe.0.lock() =
-            Some((Arc::downgrade(&self.is_closed), Arc::downgrade(&self.sampler)));
+        *self.probe.0.lock() = Some(WeakProbes {
+            is_closed: Arc::downgrade(&self.is_closed),
+            sampler: Arc::downgrade(&self.sampler),
+        });
     }
 
     async fn start_idle_monitor(&self, gateway: &NbdGateway, path: DevicePath) -> Task<()> {

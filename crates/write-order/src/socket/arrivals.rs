@@ -101,7 +101,7 @@ impl ArrivalTracker {
     }
 
     /// Returns a lower bound on the arrival of the requests that have not begun.
-    fn get_earliest_unread_time(&self) -> Instant {
+    pub fn get_earliest_unread_time(&self) -> Instant {
         self.samples.front().map_or(self.sampled_at, |(_, arrival)| arrival.earliest)
     }
 
