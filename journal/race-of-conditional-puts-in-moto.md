@@ -4,6 +4,6 @@
 
 **How it showed.** Two of eight concurrent conditional PUTs of one key got a success.
 
-**Probable cause.** moto serves each request in a thread, and its check of the condition is not atomic with the write. Its source was not read. The test is right to report that: such a store is unsafe under concurrent writers.
+**Cause.** moto serves each request in a thread. Its `put_object` checks the condition and stores the object in two steps, without a lock. So the test was right about moto, and the manual was wrong to list it as a store that works.
 
-**State.** Open, so it can fail a run again. A fix to try: start moto with one request at a time, since the test is about the S3 client.
+**Fix.** The test is about the S3 client, so it sends moto the eight PUTs one after the other, with the same assertions. The emulator still gets them concurrently, in three runs. `moto_server` has no option for a single thread.

@@ -16,7 +16,7 @@ use snapdisk_store::{
     connect_shards_with_variables, open_backend,
 };
 
-use self::conformance::check_conformance;
+use self::conformance::{WRITER_COUNT, check_conformance};
 use crate::harness::{
     Cluster, ClusterOptions, PortRange, Process, connect_nbd, create_http_client, run_qemu_io,
     wait_until,
@@ -59,17 +59,17 @@ async fn expect_start_failure(shard: Shard, expected_text: &str) {
 #[tokio::test]
 async fn emulator_in_memory_conforms() {
     let (cluster, shard) = start_emulator(false).await;
-    check_conformance(shard).await;
+    check_conformance(shard, WRITER_COUNT).await;
     let config =
         S3Config { is_payload_signed: true, ..create_config("s3://B", &cluster.store_url) };
-    check_conformance(connect_shard(&config, SECRET_KEY)).await;
+    check_conformance(connect_shard(&config, SECRET_KEY), WRITER_COUNT).await;
     expect_start_failure(connect_shard(&config, "wrong"), "403 SignatureDoesNotMatch").await;
 }
 
 #[tokio::test]
 async fn emulator_on_disk_conforms() {
     let (_cluster, shard) = start_emulator(true).await;
-    check_conformance(shard).await;
+    check_conformance(shard, WRITER_COUNT).await;
 }
 
 #[tokio::test]
@@ -87,7 +87,8 @@ async fn moto_conforms() {
     })
     .await;
     let connect_url = |url| connect_shard(&create_config(url, &endpoint), SECRET_KEY);
-    check_conformance(connect_url("s3://test/prefix")).await;
+    // moto checks the condition of a PUT and stores its object in two steps, without a lock.
+    check_conformance(connect_url("s3://test/prefix"), 1).await;
     let backend = connect_url("s3://test/copies").backend;
     assert_eq!(backend.copy_object("source", "target").await, Err(RequestError::NotFound));
     backend.put("source", "content".into(), PutCondition::Always).await.unwrap();

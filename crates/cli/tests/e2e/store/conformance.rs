@@ -3,17 +3,19 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::join_all;
 use futures::{StreamExt, stream};
 use snapdisk_runtime::system::create_runtime;
 use snapdisk_store::PutCondition::{Always, IfAbsent, IfMatch};
 use snapdisk_store::RequestError::{NotFound, PreconditionFailed, RangeNotSatisfiable};
 use snapdisk_store::{Shard, Store, StoreBackend, StoreConfig, open_backend};
 
-pub async fn check_conformance(shard: Shard) {
+pub const WRITER_COUNT: usize = 8;
+
+/// Of the competing conditional PUTs of one key, `put_concurrency` are in flight at once.
+pub async fn check_conformance(shard: Shard, put_concurrency: usize) {
     let backend = open_backend(&create_runtime(), vec![shard], None).await.unwrap();
     check_conditions(&*backend).await;
-    check_competing_writes(&*backend).await;
+    check_competing_writes(&*backend, put_concurrency).await;
     check_ranges(&*backend).await;
     check_listing_and_deletion(backend).await;
 }
@@ -37,14 +39,15 @@ async fn check_conditions(store: &dyn StoreBackend) {
     store.put(key, first, IfAbsent).await.unwrap();
 }
 
-async fn check_competing_writes(store: &dyn StoreBackend) {
+async fn check_competing_writes(store: &dyn StoreBackend, put_concurrency: usize) {
     let mut condition = IfAbsent;
     for round in 0..10_u8 {
-        let contents: Vec<_> =
-            (0..8).map(|writer| [round, writer].repeat(1 + 3000 * usize::from(round))).collect();
+        let contents: Vec<_> = (0..WRITER_COUNT as u8)
+            .map(|writer| [round, writer].repeat(1 + 3000 * usize::from(round)))
+            .collect();
         let puts =
             contents.iter().map(|bytes| store.put("race", bytes.clone().into(), condition.clone()));
-        let results = join_all(puts).await;
+        let results: Vec<_> = stream::iter(puts).buffered(put_concurrency).collect().await;
         let winners: Vec<_> =
             contents.iter().zip(&results).filter(|(_, result)| result.is_ok()).collect();
         assert_eq!(winners.len(), 1, "{results:?}");
