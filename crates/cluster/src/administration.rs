@@ -228,6 +228,14 @@ impl Administration {
             {
                 Ok(target_name.unwrap_or_default().to_owned())
             }
+            // The owner has not yet seen the commit of the release that records this request.
+            Err(error)
+                if error.code == ErrorCode::FailedPrecondition
+                    && is_request_applied(&manifest, request_id) =>
+            {
+                let message = format!("an earlier attempt of this request is moving volume {name}");
+                Err(ApiError::new(ErrorCode::Unavailable, message))
+            }
             result => Ok(result?.into_done()),
         }
     }

@@ -8,13 +8,13 @@ use snapdisk_api::{
 use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_blockmap::object_cache::ObjectCache;
 use snapdisk_catalog::{Edit, edit_ownerless_volume};
-use snapdisk_emulator::FaultConfig;
+use snapdisk_emulator::{DelayRange, FaultConfig};
 use snapdisk_format::AttachmentId;
 use snapdisk_format::keys::get_log_entry_prefix;
 use snapdisk_log::takeover::revoke_log;
 use snapdisk_records::read_manifest;
 use snapdisk_server::Server;
-use snapdisk_store::{Store, StoreConfig};
+use snapdisk_store::{Operation, Store, StoreConfig};
 use snapdisk_volume::volume::VolumeError;
 use snapdisk_volume::{Engine, EngineConfig};
 
@@ -216,6 +216,38 @@ fn repeated_move_has_its_effect_once() {
             assert_eq!(cluster.read_manifest("v0").await.epoch, epoch);
         });
     }
+}
+
+/// The store has the release, but the owner still waits for the response when its only target drains.
+#[test]
+fn move_that_is_repeated_during_its_release_can_be_retried() {
+    run_cluster(2, async |cluster| {
+        let _client = cluster.connect_new_volumes(0, 1).await;
+        let [owner, target] = &cluster.nodes[..] else { unreachable!() };
+        owner.set_store_faults(FaultConfig {
+            operations: vec![Operation::Put],
+            key_substring: "/manifest".into(),
+            slow_response_probability: 1.0,
+            slow_response_delay: DelayRange::from_millis(900, 901),
+            ..FaultConfig::default()
+        });
+        let move_volume = async |server: Server| {
+            server.volumes.move_volume(REQUEST_ID, "v0", MoveVolumeRequest { to: None }).await
+        };
+        let repeat_move = async {
+            cluster.wait_until(async || cluster.read_manifest("v0").await.owner.is_none()).await;
+            let drain = target.call(async |server| server.drain_server("server-1").await);
+            let repetition = async {
+                cluster.sleep(0.2).await;
+                owner.call(move_volume).await
+            };
+            futures::join!(drain, repetition).1
+        };
+        let (first, repeated) = futures::join!(owner.call(move_volume), repeat_move);
+        let error = repeated.expect_err("the repetition did not overlap the release");
+        assert_eq!(error.code, ErrorCode::Unavailable, "{error}");
+        assert_eq!(owner.call(move_volume).await.unwrap().owner, first.unwrap().owner);
+    });
 }
 
 #[test]
