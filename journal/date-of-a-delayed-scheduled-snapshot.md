@@ -14,6 +14,7 @@
 | **The owner dates the snapshot by the start of its checkpoint if that is later, and the expiry keeps the sender's** | Chosen. The snapshot must be due at both times, or a sender with a slower clock would add one in each attempt. |
 
 A lag of up to 2 s keeps the sender's time. Without that, an ordinary commit that crossed a second postponed an expiry by one run, and `owned_and_ownerless_volumes_get_scheduled_snapshots_that_expire` failed.
-An ownerless volume has no writes, so its snapshot keeps the sender's time.
+An ownerless volume first kept the sender's time, since it gets no writes. That was wrong: a third test showed an edit that waited behind an idle release, and a snapshot with a write from 24 s after its date.
+The content of an ownerless manifest is current until its commit, so the same rule now uses the time of that attempt.
 
-**Tests.** `snapshot_that_an_outage_delays_is_not_dated_before_its_writes` and `snapshot_whose_upload_is_delayed_is_not_dated_after_its_writes`. The fix costs no request.
+**Tests.** `snapshot_that_an_outage_delays_is_not_dated_before_its_writes`, `snapshot_whose_upload_is_delayed_is_not_dated_after_its_writes` and `delayed_snapshot_of_a_released_volume_is_not_dated_before_its_writes`. The fix costs no request.

@@ -128,7 +128,9 @@ pub async fn edit_ownerless_volume(
     let mut conflict_count = 0;
     while manifest.owner.is_none() {
         let mut next = manifest.value.clone();
-        let outcome = edit.apply_with_limit(runtime, &mut next, max_snapshot_count)?;
+        // An owner may have written and released the volume since `edit` was planned.
+        let unix_seconds = runtime.get_unix_time().as_secs();
+        let outcome = edit.apply_to_root(runtime, &mut next, max_snapshot_count, unix_seconds)?;
         if next == manifest.value {
             edit.complete_earlier_attempt(store, manifest).await;
             return Ok(Some(outcome));

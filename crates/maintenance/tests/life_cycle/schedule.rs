@@ -1,7 +1,7 @@
 //! Scheduled snapshots under right and wrong wall clocks.
 
 use snapdisk_catalog::schedule::{DEFAULT_SCHEDULE, validate_schedule};
-use snapdisk_catalog::{Edit, MAX_SNAPSHOT_COUNT, Precondition, UserEdit};
+use snapdisk_catalog::{Edit, MAX_SNAPSHOT_COUNT, Precondition, Router, UserEdit};
 use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::{Manifest, Schedule};
 use snapdisk_sim_runtime::Simulation;
@@ -224,5 +224,26 @@ fn two_alternating_clocks_create_one_snapshot_each() {
     run_schedule_test(|run_schedule| {
         let names = [1, 100].repeat(10).into_iter().map(run_schedule).fold(Vec::new(), |_, it| it);
         assert_eq!(names.len(), 3);
+    });
+}
+
+#[test]
+fn delayed_snapshot_of_a_released_volume_is_not_dated_before_its_writes() {
+    Simulation::run(1, async |simulation| {
+        let host = Fixture::start(&simulation).await.host;
+        let read_clock = || host.runtime.get_unix_time().as_secs();
+        host.create_volume("a").await;
+        host.runtime.sleep(std::time::Duration::from_secs(DAY + DAY / 2)).await;
+        let edit = Edit::RunSchedule {
+            cluster_schedule: DEFAULT_SCHEDULE,
+            unix_seconds: read_clock(),
+            store_unix_seconds: None,
+            is_expiry_enabled: true,
+        };
+        host.runtime.sleep(std::time::Duration::from_secs(30)).await;
+        let written_at = read_clock();
+        host.write_blocks("a", 0..BLOCK_COUNT, 1).await;
+        let snapshot = host.edit_volume(host.find_volume("a").await, edit).await.unwrap().unwrap();
+        assert!(snapshot.created_at_unix_seconds >= written_at, "{written_at}: {snapshot:?}");
     });
 }
