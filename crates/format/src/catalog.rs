@@ -115,8 +115,12 @@ pub struct Pin {
 }
 
 impl Pin {
+    pub fn get_prefix(parent: VolumeId) -> String {
+        format!("{}pins/", get_volume_prefix(parent))
+    }
+
     pub fn get_key(&self) -> String {
-        format!("{}pins/{}-{}", get_volume_prefix(self.parent), self.snapshot, self.child)
+        format!("{}{}-{}", Self::get_prefix(self.parent), self.snapshot, self.child)
     }
 
     /// The parent's manifest sorts between the two keys. So a listing that omits one range of keys

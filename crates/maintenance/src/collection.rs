@@ -13,7 +13,7 @@ use snapdisk_catalog::{
 use snapdisk_format::catalog::{IndexEntry, Pin, SHARD_COUNT, get_origin_marker_key};
 use snapdisk_format::keys::{get_manifest_key, get_snapshot_copy_key, get_version_record_key};
 use snapdisk_format::manifest::{CompactionBound, Manifest, SnapshotKind, VolumeState};
-use snapdisk_format::{Feature, VolumeId};
+use snapdisk_format::{Feature, SnapshotId, VolumeId};
 use snapdisk_model::{CatalogError, GcReport};
 use snapdisk_records::{
     ObjectError, SwapOutcome, Versioned, read_manifest, repair_version_record, save_snapshot_copy,
@@ -581,7 +581,15 @@ impl Collector<'_> {
             return Ok(());
         }
         self.maintainer.runtime.mark_coverage("gc_pin_removed");
-        self.delete_keys(&pin.get_keys_with_child_entry()).await?;
+        // A fork that was abandoned has not recorded the hidden snapshot that it may have pinned.
+        let pins = if pin.snapshot == SnapshotId::default() {
+            self.collection.request_count += 1;
+            self.maintainer.list_pins_of_child(origin.volume, child).await?
+        } else {
+            vec![pin]
+        };
+        self.delete_keys(&Vec::from_iter(pins.iter().flat_map(Pin::get_keys_with_child_entry)))
+            .await?;
         self.collection
             .affected_volumes
             .unpinned_parents

@@ -129,6 +129,16 @@ impl Maintainer {
         }
     }
 
+    pub(crate) async fn list_pins_of_child(
+        &self,
+        parent: VolumeId,
+        child: VolumeId,
+    ) -> Result<Vec<Pin>, ObjectError> {
+        let objects = self.store.list_all(&Pin::get_prefix(parent), None).await?;
+        let pins = objects.iter().filter_map(|object| Pin::parse_key(&object.key));
+        Ok(pins.filter(|pin| pin.child == child).collect())
+    }
+
     /// One required pin keeps a snapshot, so a snapshot with thousands of forks costs one read.
     async fn count_leading_stale_pins(&self, pins: &[Pin]) -> (usize, Option<ObjectError>) {
         let mut stale_count = 0;

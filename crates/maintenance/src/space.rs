@@ -97,7 +97,7 @@ impl Maintainer {
 
     async fn rank_pin(&self, pin: Pin) -> Result<PinRank, ObjectError> {
         let key = pin.get_key();
-        let prefix = key.trim_end_matches(|character| character != '/');
+        let prefix = &Pin::get_prefix(pin.parent);
         // Volume identifiers are random, so these keys divide the forks of one snapshot evenly.
         let children = (0..u64::MAX).step_by(usize::MAX / MAX_CONCURRENT_LISTINGS).map(VolumeId);
         let sample_keys = children.map(|child| Pin { child, ..pin }.get_key()).collect();

@@ -167,6 +167,29 @@ fn pin_of_an_abandoned_fork_is_collected() {
 }
 
 #[test]
+fn pins_of_abandoned_live_forks_are_collected_beside_required_ones() {
+    Simulation::run(1, async |simulation| {
+        let fixture = Fixture::start(&simulation).await;
+        let host = &fixture.host;
+        let parent = create_parent(host).await;
+        let mut expected_keys = Vec::new();
+        for name in ["b", "c", "d", "e", "f", "g"] {
+            let id = host.draw_request_id();
+            let fork = || host.send_fork_request(id, "a", None, name);
+            let (child, _) = futures::try_join!(fork(), fork()).unwrap();
+            expected_keys.push(child.get_origin_pin().unwrap().get_key());
+        }
+        expected_keys.sort();
+        let list_pins = || fixture.list_keys(&format!("volumes/{parent}/pins/"));
+        assert!(list_pins().len() > expected_keys.len(), "no attempt was abandoned");
+        for _ in 0..2 {
+            host.run_gc().await;
+        }
+        assert_eq!(list_pins(), expected_keys);
+    });
+}
+
+#[test]
 fn unreadable_fork_of_a_live_snapshot_does_not_stop_its_parent() {
     for is_refused in [false, true] {
         Simulation::run(1, async |simulation| {
