@@ -386,6 +386,7 @@ Each topic lists its basic designs first.
 - [The size of an index entry counts the changes of a schedule](schedule-revision-in-the-index.md)
 - [One unavailable object stopped the maintenance of other volumes](unavailable-object-stopped-maintenance.md)
 - [A delayed scheduled snapshot had writes from after its date](date-of-a-delayed-scheduled-snapshot.md)
+- [The pin of an abandoned live fork stayed, and lowered `stored_bytes`](pin-of-an-abandoned-live-fork.md)
 
 ## Damage, lost objects and `check`
 
@@ -582,6 +583,7 @@ Each topic lists its basic designs first.
 - [The cluster tests took 12 to 20 minutes to compile](compile-time-of-the-cluster-tests.md)
 - [A QEMU guest crashed during its boot](crash-of-a-qemu-guest-during-its-boot.md)
 - [moto accepted two racing conditional PUTs](race-of-conditional-puts-in-moto.md)
+- [A test's btrfs mount waited for another volume's dead gateway](btrfs-mount-beside-a-dead-gateway.md)
 
 ## Structure and reviews
 

@@ -9,3 +9,8 @@
 **Fix.** Once format version 5 is active, no earlier release owns a volume, so the deletion asks every member.
 
 **Test.** `forced_deletion_fences_an_owner_whose_member_entry_is_truncated`, with the mutation `truncated-member-entry-hides-owner`. The seed passes.
+
+**Open.** An independent test, by a model, then showed two variants.
+
+- A *lost* entry hides its owner too, until that server writes it again, about 2 s later. The owner acknowledged flushes for 6 to 19 s after the deletion. Adding the cached list of members, or waiting for one refresh, would only narrow the window, since the entry is the only record of a member. Neither was built.
+- A truncated entry is never written again. Replacing it is a few lines, but the test of a returning old server imitates one by truncating an entry, and needs a real old server first.

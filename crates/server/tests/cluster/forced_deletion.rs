@@ -48,6 +48,43 @@ fn forced_deletion_fences_an_owner_whose_member_entry_is_truncated() {
     });
 }
 
+/// Returns the key of the member entry of server 1.
+fn find_member_key(cluster: &Cluster) -> String {
+    let mut entries = cluster.objects.list_objects("cluster/members/").into_iter();
+    entries.find(|entry| entry.key.contains("!server-1!")).unwrap().key
+}
+
+/// An open bug: the deletion asks only the listed members.
+#[test]
+#[should_panic(expected = "the owner of a deleted volume acknowledged a write")]
+fn forced_deletion_fences_an_owner_whose_member_entry_is_lost() {
+    run_cluster(3, async |cluster| {
+        let client = lose_owned_manifest(cluster).await;
+        // The owner cannot write its entry again before the deletion.
+        cluster.nodes[1].set_store_faults(FaultConfig {
+            key_substring: "cluster/members/".into(),
+            is_unavailable: true,
+            ..FaultConfig::default()
+        });
+        cluster.objects.delete(&[find_member_key(cluster)]).await.unwrap();
+        cluster.delete_volume("v0", true).await.unwrap();
+        expect_fenced_client(client).await;
+    });
+}
+
+/// An open bug: a server replaces its entry only if it is missing.
+#[test]
+#[should_panic(expected = "the member entry is still truncated")]
+fn truncated_member_entry_is_written_again() {
+    run_cluster(3, async |cluster| {
+        let key = find_member_key(cluster);
+        cluster.objects.put(&key, Bytes::new(), PutCondition::Always).await.unwrap();
+        cluster.sleep(60.0).await;
+        let entry = cluster.objects.get(&key, None).await.unwrap();
+        assert!(!entry.bytes.is_empty(), "the member entry is still truncated");
+    });
+}
+
 #[test]
 fn forced_deletion_waits_for_an_owner_that_it_cannot_reach() {
     run_cluster(3, async |cluster| {
