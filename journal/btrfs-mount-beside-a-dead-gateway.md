@@ -9,3 +9,4 @@ With a loop of `fsync` on the other volume, 9 of 12 runs hung, all with the same
 In the test, a journal commit or the inode table initialization of the ext4 on the loop device can start such a write. Any stalled block device has that effect, so snapdisk cannot prevent it.
 
 **Fix.** The test resumes the dead gateway before that mount. By then the detach has ended and the device is free, so the resume cannot contribute to the verified data. The manual names the effect.
+A review, by a model, moved that resume after the next attach of the tested volume, which thus still shows that the stalled flush holds nothing of it.

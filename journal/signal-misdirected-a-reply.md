@@ -19,6 +19,8 @@ read-only `/sys` needs the setting on its host.
 
 **Open.** A device of `nbd-client` keeps its scheduler. A server gets a valid request either way, so it cannot prevent the error
 (`signals_to_writers_misdirect_no_reply_with_nbd_client`, expected to fail). That test showed nothing in 120 s until it had a small send buffer.
+It then failed once in 14 runs, since it waited for three messages of the driver and got a fourth, "Wrong magic". That is the variant which returns wrong data: the driver reads a payload after a write's reply, and
+loses the start of the next header. Both tests now count that message.
 
 **Later changes.** The package has a udev rule that selects `none` for every NBD device, which covers `nbd-client`. The rule writes only if the device has
 a scheduler, since the write waits for the device's requests. The assumption that a refused resume fails the mount was wrong: the requests keep waiting for

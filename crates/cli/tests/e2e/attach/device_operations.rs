@@ -447,9 +447,9 @@ async fn write_back_does_not_wait_for_a_loop_device_on_the_btrfs_of_a_dead_gatew
     other.wait_for_exit().await;
     gateway.terminate().await;
     guest.run_script(&format!("umount work; {WAIT_FOR_FREE_DEVICE}")).await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
     // A btrfs that stalls in the write of its superblock blocks the mount of every other btrfs.
     GuestGateway::attach(&guest, "other", address, "other --device /dev/nbd1").await;
-    GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
     assert_eq!(guest.run_script("mount /dev/nbd0 work; cat work/file").await, "content\n");
 }
 

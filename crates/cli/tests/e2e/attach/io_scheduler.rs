@@ -25,7 +25,9 @@ for index in range(16):
 sys.exit(any([os.wait()[1] for _ in range(16)]))
 END"#;
 
-const FIND_WRONG_TAG: &str = "busybox dmesg | grep -E '(Double|Suspicious|Unexpected) reply'";
+/// If the driver takes a write's reply for a read's, it finds a payload in place of the next header.
+const FIND_WRONG_TAG: &str =
+    "busybox dmesg | grep -E '(Double|Suspicious|Unexpected) reply|Wrong magic'";
 
 async fn check_reply_tags(guest: &Guest) {
     let log = guest.try_run_script(FIND_WRONG_TAG).await.text;

@@ -27,8 +27,11 @@ async fn attach_and_copy_state(cluster: &Cluster) -> (Attachment, Client) {
 
 async fn copy_state(cluster: &Cluster) {
     let mut command = Command::new("sh");
-    let script = "cp -a state clone-state && cp -a records clone-records \
-                  && rm -rf s s.* clone-records/status clone-records/sockets";
+    // A running gateway renames files in `status`, which would fail their copy.
+    let script = "cp -a state clone-state && mkdir -m 700 clone-records \
+                  && find records -mindepth 1 -maxdepth 1 ! -name status ! -name sockets \
+                     -exec cp -a -t clone-records {} + \
+                  && rm -rf s s.*";
     command.current_dir(cluster.get_directory()).args(["-c", script]);
     run_command(command).await.expect_success();
 }
