@@ -510,6 +510,7 @@ Each topic lists its basic designs first.
 - [A restore showed a template's deleted snapshot to tenants](restore-exposed-a-deleted-snapshot.md)
 - [A failed `prune --keep` omitted the unreadable backups among the expired ones](unreadable-backups-among-the-expired.md)
 - [A repeated request for another tenant's volume got a different error](repeated-refusal-of-a-foreign-volume.md)
+- [A server with outdated revocations accepted a deleted tenant's credential](outdated-revocations.md)
 
 ## Upgrades
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use snapdisk_api::{
@@ -20,6 +21,7 @@ use crate::cumulative_usage::{UsageReporter, decode_io_totals, encode_io_totals}
 const MAX_CONCURRENT_READS: usize = 100;
 /// Each server keeps reading the revoked names, so deletions of tenants add none beyond this count.
 const MAX_REVOKED_NAME_COUNT: usize = 1000;
+const REVOCATION_READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct TenantOperations {
     node: Arc<Node>,
@@ -98,13 +100,27 @@ impl TenantOperations {
         Ok(())
     }
 
+    /// Returns the minimum time from a tenant's revocation to the reuse of its name.
+    fn get_revocation_delay(&self) -> Duration {
+        self.node.config.member_refresh_interval * 5 / 4
+    }
+
+    /// After a success, this server knows the revocation of each tenant whose name has been reused.
+    pub(crate) async fn refresh_revocations(&self) -> Result<(), ApiError> {
+        let refresh = self.cluster_settings.refresh_revocations(self.get_revocation_delay());
+        self.node.runtime.timeout(REVOCATION_READ_TIMEOUT, refresh).await.map_err(|timeout| {
+            let message = format!("the read of the revoked credentials {timeout}");
+            ApiError::new(ErrorCode::Unavailable, message)
+        })?
+    }
+
     /// If `tenant` has a revocation, waits for the other servers' next read of the settings.
     async fn wait_for_revocations(&self, tenant: &str) -> Result<(), ApiError> {
-        let Node { runtime, config, authenticator, .. } = &*self.node;
+        let Node { runtime, authenticator, .. } = &*self.node;
         if authenticator.is_some() {
             let revoked_names = self.cluster_settings.get_settings().await?.revoked_credentials;
             if !list_tenant_revocations(&revoked_names.into_iter().collect(), tenant).is_empty() {
-                runtime.sleep(config.member_refresh_interval * 5 / 4).await;
+                runtime.sleep(self.get_revocation_delay()).await;
             }
         }
         Ok(())

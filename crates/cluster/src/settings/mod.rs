@@ -299,9 +299,24 @@ impl SettingsManager {
         let engine = self.node.get_latest_engine();
         self.cluster_record.inspect_latest(|ClusterRecord { settings, .. }| {
             engine.set_attachment_timeout(settings.attachment_timeout);
-            if let Some(authenticator) = &self.node.authenticator {
-                authenticator.set_revoked_names(&settings.revoked_credentials);
-            }
         });
+        self.apply_revocations();
+    }
+
+    /// Applies every revocation that is older than `max_age`.
+    pub async fn refresh_revocations(&self, max_age: Duration) -> Result<(), ApiError> {
+        if self.node.runtime.now() - self.get_read_time() >= max_age {
+            self.cluster_record.refresh().await?;
+        }
+        self.apply_revocations();
+        Ok(())
+    }
+
+    fn apply_revocations(&self) {
+        if let Some(authenticator) = &self.node.authenticator {
+            self.cluster_record.inspect_latest(|ClusterRecord { settings, .. }| {
+                authenticator.set_revoked_names(&settings.revoked_credentials);
+            });
+        }
     }
 }

@@ -68,7 +68,7 @@ pub async fn serve_api(
         .layer(middleware::from_fn_with_state(paths, parameters::refuse_unknown_input))
         .route("/openapi.json", get(async || Json(create_openapi_document())))
         .route("/metrics", get(metrics::get_metrics).with_state(registry))
-        .layer(middleware::from_fn(tenant_scope::enforce_tenant_scope))
+        .layer(middleware::from_fn_with_state(server.clone(), tenant_scope::enforce_tenant_scope))
         .layer(middleware::from_fn_with_state(server.clone(), guard::register_keyless_request))
         .layer(Extension(credentials.clone()))
         .layer(Extension(clock))

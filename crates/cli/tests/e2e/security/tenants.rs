@@ -2,6 +2,7 @@
 
 use reqwest::Method;
 use serde_json::Value;
+use snapdisk_format::cluster::CLUSTER_RECORD_KEY;
 
 use super::*;
 use crate::store::connect_to_store;
@@ -270,6 +271,53 @@ async fn credentials_of_a_deleted_tenant_stay_revoked_after_the_loss_of_its_reco
     let is_revoked =
         async || run_as_tenant(&cluster, "volume list").await.stderr.contains("is revoked");
     wait_until("the deleted tenant's credential is refused", is_revoked).await;
+}
+
+/// Gives the name `acme` to another customer, with the volume `new`, while server 0 is paused. No
+/// server can then read the cluster record.
+async fn reuse_tenant_name_during_a_pause() -> Cluster {
+    let options = ClusterOptions { server_count: 2, has_credentials: true, ..Default::default() };
+    let mut cluster = Cluster::start_with_options(options).await;
+    for command_line in
+        ["tenant create acme", "credentials issue acme --tenant acme --authority pki/authority"]
+    {
+        cluster.run_cli(command_line).await.expect_success();
+    }
+    cluster.servers[0].process.pause();
+    for command_line in
+        ["tenant delete acme", "tenant create acme", "volume create new --size 1M --tenant acme"]
+    {
+        let command_line = format!("{command_line} --api {}", cluster.servers[1].api_url);
+        cluster.run_cli(&command_line).await.expect_success();
+    }
+    let faults = json!({ "key_substring": CLUSTER_RECORD_KEY, "is_unavailable": true });
+    cluster.set_store_faults(faults).await;
+    cluster.servers[0].process.resume();
+    cluster
+}
+
+#[tokio::test]
+async fn server_with_outdated_revocations_refuses_a_tenants_api_call() {
+    let cluster = reuse_tenant_name_during_a_pause().await;
+    let token = fs::read_to_string(cluster.get_directory().join("pki/acme/api-token")).unwrap();
+    let (server, client) = (&cluster.servers[0], cluster.servers[0].create_http_client());
+    let url = format!("{}/v1/volumes/new", server.api_url.trim_end_matches('/'));
+    let delete_volume =
+        async || client.delete(&url).bearer_auth(token.trim()).send().await.unwrap().status();
+    assert_eq!(delete_volume().await, 503);
+    cluster.set_store_faults(json!({})).await;
+    wait_until("the credential is revoked", async || delete_volume().await == 401).await;
+    cluster.run_cli("volume show new").await.expect_success();
+}
+
+/// An open bug: a handshake does not wait for the revoked names, so that it succeeds in an outage.
+#[tokio::test]
+#[should_panic(expected = "the former customer's credential covers the volume")]
+async fn server_with_outdated_revocations_refuses_a_tenants_nbd_client() {
+    let cluster = reuse_tenant_name_during_a_pause().await;
+    let script = "h.set_opt_mode(True); h.connect_uri(uri); h.opt_info(); h.opt_abort()";
+    let output = run_libnbd(&cluster, "acme", "new", script).await;
+    assert!(!output.status.success(), "the former customer's credential covers the volume");
 }
 
 #[tokio::test]
