@@ -360,6 +360,7 @@ Each topic lists its basic designs first.
 - [A refused `volume set` had changed the settings](refused-update-changed-settings.md)
 - [The CLI did not name the peers that a volume waited for](cli-hid-awaited-peers.md)
 - [A move beside several drains failed with `internal`](move-with-an-unknown-result.md)
+- [A tenant's refused `reset-export` took effect later](late-reset-of-a-tenant.md)
 
 ## Snapshots, compaction and GC
 

@@ -157,6 +157,18 @@ impl BareName {
         self.edit_record(runtime, store, known, remove).await.map(drop)
     }
 
+    /// Reports whether the record lists `request_id` as a successful [`Self::reset_record`].
+    pub async fn is_reset_applied(
+        &self,
+        store: &Store,
+        RequestId(id): RequestId,
+    ) -> Result<bool, CatalogError> {
+        let record = self.read_stored_record(store).await?;
+        Ok(record.is_some_and(|it| {
+            it.request_ids.contains(&id) && !it.refused_request_ids.contains(&id)
+        }))
+    }
+
     /// Removes the clients of earlier content from the record. Those of the current content stay.
     /// The record also makes a refusal final, if a client can repeat the request.
     pub async fn reset_record(

@@ -1,7 +1,9 @@
 //! The export names of volumes and snapshots.
 
 use snapdisk_api::{ApiError, RequestId, ResetExportRequest};
-use snapdisk_catalog::{BareName, find_volume, is_access_scoped, reset_restored_exports};
+use snapdisk_catalog::{
+    BareName, check_not_refused, find_request_volume, is_access_scoped, reset_restored_exports,
+};
 
 use super::VolumeOperations;
 
@@ -14,11 +16,19 @@ impl VolumeOperations {
         request: ResetExportRequest,
     ) -> Result<(), ApiError> {
         let name = BareName::new(volume, request.snapshot.as_deref())?;
+        let (runtime, store) = (&self.node.runtime, &self.node.store);
         if is_access_scoped() {
-            find_volume(&self.node.store, volume).await?;
+            if name.is_reset_applied(store, request_id).await? {
+                return Ok(());
+            }
+            // The record of the name may be another tenant's, so it cannot keep this refusal.
+            let check = || async {
+                let manifest = find_request_volume(store, volume, request_id).await?;
+                check_not_refused(&manifest, request_id)
+            };
+            self.creator.run_attempt(&self.edit_router, request_id, volume, check).await?;
         }
         let is_repeatable = !self.creator.is_request_keyless(request_id);
-        let (runtime, store) = (&self.node.runtime, &self.node.store);
         let copy_id = self.bucket_copy.find_unreset_copy().await?;
         Ok(name.reset_record(runtime, store, request_id, is_repeatable, copy_id).await?)
     }

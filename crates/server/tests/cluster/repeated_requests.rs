@@ -1,16 +1,19 @@
 //! An administration request has one outcome, however late one of its attempts arrives.
 
+use std::sync::Arc;
+
 use snapdisk_api::{
-    ApiError, CreateSnapshotRequest, CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest,
-    ErrorCode, ForkVolumeRequest, MoveVolumeRequest, RequestId, ResetExportRequest,
-    ResizeVolumeRequest, RestoreVolumeRequest, UpdateVolumeRequest,
+    ApiError, CatalogError, CreateSnapshotRequest, CreateVolumeRequest, DeleteVolumeRequest,
+    DetachVolumeRequest, ErrorCode, ForkVolumeRequest, MoveVolumeRequest, RequestId,
+    ResetExportRequest, ResizeVolumeRequest, RestoreVolumeRequest, UpdateVolumeRequest,
 };
 use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_blockmap::object_cache::ObjectCache;
-use snapdisk_catalog::{Edit, edit_ownerless_volume};
+use snapdisk_catalog::{AccessScope, Edit, edit_ownerless_volume, run_in_scope};
 use snapdisk_emulator::{DelayRange, FaultConfig};
 use snapdisk_format::AttachmentId;
 use snapdisk_format::keys::get_log_entry_prefix;
+use snapdisk_format::manifest::Manifest;
 use snapdisk_log::takeover::revoke_log;
 use snapdisk_records::read_manifest;
 use snapdisk_server::Server;
@@ -329,6 +332,42 @@ fn refused_reset_of_an_export_name_stays_refused() {
         assert!(cluster.open_export(0, "v0").await.is_err());
         reset(12).await.unwrap();
         assert!(cluster.open_export(0, "v0").await.is_ok());
+    });
+}
+
+/// A tenant's scope that covers every volume.
+struct UnlimitedScope;
+
+impl AccessScope for UnlimitedScope {
+    fn get_tenant(&self) -> &str {
+        "acme"
+    }
+
+    fn check_volume(&self, _: &Manifest) -> Result<(), CatalogError> {
+        Ok(())
+    }
+}
+
+#[test]
+fn tenants_reset_of_an_export_name_keeps_its_result() {
+    run_cluster(1, async |cluster| {
+        let reset = |id| {
+            cluster.nodes[0].call(async move |server: Server| {
+                let request = ResetExportRequest::default();
+                let reset = server.volumes.reset_export(RequestId(id), "v0", request);
+                run_in_scope(Some(Arc::new(UnlimitedScope)), reset).await
+            })
+        };
+        assert_eq!(get_error_code(reset(10).await), ErrorCode::NotFound);
+        cluster.create_volume("v0").await;
+        drop(cluster.connect(0, "v0").await);
+        cluster.nodes[0].call(|server| delete_volume(server, RequestId(1))).await.unwrap();
+        cluster.create_volume("v0").await;
+        assert_eq!(get_error_code(reset(10).await), ErrorCode::FailedPrecondition);
+        assert!(cluster.open_export(0, "v0").await.is_err());
+        reset(11).await.unwrap();
+        cluster.nodes[0].call(|server| delete_volume(server, RequestId(2))).await.unwrap();
+        reset(11).await.unwrap();
     });
 }
 
