@@ -200,6 +200,7 @@ Each topic lists its basic designs first.
 - [A resume after the expiry discarded its writes if the host was cut off from the owner](relocation-after-an-expiry.md)
 - [A gateway that was cut off beyond its expiry deleted its writes](expiry-of-a-running-gateway.md)
 - [A restart of the only server refused a legitimate handover](restart-refused-a-handover.md)
+- [The source of a handover replaced the destination's history entry](source-replaced-the-history-entry.md)
 
 ## Kernel devices and hosts
 

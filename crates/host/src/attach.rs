@@ -23,6 +23,7 @@ mod start;
 mod state_search;
 mod temporary_files;
 
+use futures::FutureExt;
 use snapdisk_attach::kernel::DeviceError;
 use snapdisk_attach::{AttachmentEnd, GatewayError, NbdGateway, ResumeState};
 
@@ -268,7 +269,10 @@ impl Attachment<'_> {
         }
         result?;
         self.options.records.record_detach(gateway.get_export());
-        self.update_history(gateway);
+        // The destination of a handover may be on this host, and its entry is the later one.
+        if !matches!(gateway.wait_until_failed().now_or_never(), Some(GatewayError::HandedOver)) {
+            self.update_history(gateway);
+        }
         Ok(())
     }
 
