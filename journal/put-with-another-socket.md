@@ -34,3 +34,6 @@ until such a `PUT` has succeeded. And a state that the agent had resumed from an
 
 **Tests.** `refused_forced_put_does_not_let_its_socket_skip_the_retained_writes`, `restart_during_a_forced_put_does_not_resume_the_state_of_an_earlier_failure`,
 `restart_resumes_the_socket_of_a_forced_put_that_has_succeeded` and `put_with_another_socket_does_not_skip_the_writes_of_an_adopted_state`.
+
+**A state of the previous release.** A test of that fix, by a model, let the resume after an upgrade fail, so the state never got the agent's name, and its writes were skipped again. The check now also counts a state
+without a known agent if it has the reported endpoint (`put_with_another_socket_does_not_skip_the_writes_of_a_state_of_format_4`). Saving the name before the resume would also replace the state's cluster addresses.

@@ -339,12 +339,22 @@ impl Agent {
         let name = &registration.name;
         let endpoint = registration.get_reported_endpoint();
         let last_options = endpoint.map(|it| self.create_options(name, &it)).transpose()?;
-        let records = self.list_own_records(name).map_err(|error| convert_error(&error))?;
+        let is_last_endpoint = |saved: &StateRecord| {
+            last_options.as_ref().is_some_and(|it| is_same_endpoint(it, saved))
+        };
+        let records = self.get_state_root().list_records(name);
+        let records = records.map_err(|error| convert_error(&error))?;
+        // A state of format version 4 names no agent until it has been resumed.
+        let agent = self.get_name();
+        let is_own = |saved: &StateRecord| {
+            saved.agent == agent || !saved.is_agent_known && is_last_endpoint(saved)
+        };
         // A forced `PUT` leaves the state of an earlier failure, which lacks the later writes.
         let (last_records, other_records): (Vec<_>, Vec<_>) = records
             .into_iter()
-            .filter(|saved| saved.gateway.is_some())
-            .partition(|saved| last_options.as_ref().is_some_and(|it| is_same_endpoint(it, saved)));
+            .map(|(_, saved)| saved)
+            .filter(|saved| saved.gateway.is_some() && is_own(saved))
+            .partition(is_last_endpoint);
         let has_earlier_state = other_records.iter().any(|it| is_same_endpoint(options, it));
         let records = if last_records.is_empty() { &other_records } else { &last_records };
         let Some(saved) = records.iter().find(|saved| !is_same_endpoint(options, saved)) else {

@@ -138,6 +138,33 @@ async fn put_with_another_socket_does_not_skip_the_writes_of_an_adopted_state() 
     expect_chunk(&agent.attach_and_connect("work").await, 0, 1).await;
 }
 
+/// Removes `names` from each of the agent's saved JSON objects that has the first of them.
+fn remove_saved_fields(agent: &Agent, names: [&str; 2]) {
+    let list_paths = |path: PathBuf| fs::read_dir(path).unwrap().map(|it| it.unwrap().path());
+    let mut changed_count = 0;
+    for path in list_paths(agent.directory.join("state")).flat_map(list_paths) {
+        if path.extension().is_some()
+            && let Ok(Value::Object(mut fields)) = serde_json::from_slice(&fs::read(&path).unwrap())
+            && fields.remove(names[0]).is_some()
+        {
+            fields.remove(names[1]);
+            fs::write(path, Value::Object(fields).to_string()).unwrap();
+            changed_count += 1;
+        }
+    }
+    assert_eq!(changed_count, 1);
+}
+
+#[tokio::test]
+async fn put_with_another_socket_does_not_skip_the_writes_of_a_state_of_format_4() {
+    let mut cluster = start_cluster(1, "").await;
+    let agent = fail_after_write(&mut cluster).await;
+    remove_saved_fields(&agent, ["is_agent_known", "agent"]);
+    let response = put_with_socket(&agent, "other", false).await;
+    expect_error(response, "already_exists", "retained writes");
+    expect_chunk(&agent.attach_and_connect("work").await, 0, 1).await;
+}
+
 #[tokio::test]
 #[should_panic(expected = "the state of the earlier socket remains")]
 async fn forced_put_with_another_socket_removes_the_earlier_state() {
@@ -155,17 +182,8 @@ async fn failed_attachment_of_an_agent_of_format_4_is_not_resumed() {
     let mut cluster = start_cluster(1, "").await;
     let mut agent = fail_after_write(&mut cluster).await;
     agent.process.kill();
-    let list_paths = |path: PathBuf| fs::read_dir(path).unwrap().map(|it| it.unwrap().path());
-    for path in list_paths(agent.directory.join("state")).flat_map(list_paths) {
-        // An agent of format version 4 saves neither field.
-        if path.extension().is_some()
-            && let Ok(Value::Object(mut fields)) = serde_json::from_slice(&fs::read(&path).unwrap())
-            && fields.remove("failure").is_some()
-        {
-            fields.remove("has_ended_cleanly");
-            fs::write(path, Value::Object(fields).to_string()).unwrap();
-        }
-    }
+    // An agent of format version 4 saves neither field.
+    remove_saved_fields(&agent, ["failure", "has_ended_cleanly"]);
     agent.restart().await;
     let get_state = async || agent.send_request(Method::GET, "/work", "").await.1["state"].clone();
     wait_until("the resume has ended", async || get_state().await != "resuming").await;
