@@ -201,6 +201,7 @@ Each topic lists its basic designs first.
 - [A gateway that was cut off beyond its expiry deleted its writes](expiry-of-a-running-gateway.md)
 - [A restart of the only server refused a legitimate handover](restart-refused-a-handover.md)
 - [The source of a handover replaced the destination's history entry](source-replaced-the-history-entry.md)
+- [A handover compares two times before its owner's boot as equal](times-before-the-boot-of-an-owner.md)
 
 ## Kernel devices and hosts
 

@@ -12,3 +12,4 @@ It relied on the parent's collection, which stops at the first required pin of a
 **Test.** `pins_of_abandoned_live_forks_are_collected_beside_required_ones` fails without the fix.
 
 **Cost.** One listing of the parent's pins for each abandoned live fork. A pin whose draft was collected earlier, or that arrives after that collection, stays until the pins before it are stale.
+A test of the upgrade, by a model, confirmed that for the pins that `a43bc3ed` had left. `pin_of_a_collected_fork_is_deleted_beside_a_required_one` is expected to fail.

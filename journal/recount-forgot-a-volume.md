@@ -22,4 +22,6 @@ A damaged manifest among those is skipped. It does not say its tenant, and would
 **Tests.** `count_includes_a_volume_whose_tenant_index_entry_is_lost` and `check_names_a_lost_tenant_index_entry_until_gc_replaces_it`.
 
 **Cost.** A count lists both indexes, and reads the manifest of each volume without a tenant, 200 at a time. By calculation, at 50 ms a read, 100,000 such volumes take 25 s, so several times as many exceed the client's timeout.
+An independent test, by a model, measured 11 s and 80,000 GETs for 40,000 such volumes at 20 ms. The CLI's retries started three overlapping scans, and took 29 to 50 s of its 60.
+It also showed a new bug: a count times out while the store fails the reads of one such manifest. The fix stays, since skipping that manifest could again give a volume to another customer.
 A new tenant costs one more LIST, and `check` one GET for each entry.

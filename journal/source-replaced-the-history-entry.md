@@ -8,4 +8,7 @@
 
 **Fix.** A gateway that has been handed over leaves the entry alone. Making the test wait for the source's exit would have hidden the bug.
 
-**Test.** That test is unchanged. None forces the order.
+**Test.** That test is unchanged. None forces the order. An independent test, by a model, paused the source and confirmed the fix.
+
+**Open.** A source that gets SIGTERM before it has learned of the handover ends as if it had detached, and still replaces the entry. Skipping every entry of another attachment would instead change the name after a cancelled migration.
+There is no expected failure, since a test cannot decide whether the signal or the refusal reaches that source first.

@@ -189,6 +189,29 @@ fn pins_of_abandoned_live_forks_are_collected_beside_required_ones() {
     });
 }
 
+/// An open bug: the parent's collection reads no pin after the first required one of a snapshot.
+#[test]
+#[should_panic(expected = "a stale pin remains")]
+fn pin_of_a_collected_fork_is_deleted_beside_a_required_one() {
+    Simulation::run(1, async |simulation| {
+        let fixture = Fixture::start(&simulation).await;
+        let host = &fixture.host;
+        let parent = create_parent(host).await;
+        let fork = |name| host.fork_volume("a", Some("s"), name);
+        let (first, second) = futures::try_join!(fork("b"), fork("c")).unwrap();
+        let last = std::cmp::max_by_key(first, second, |it| it.id);
+        host.delete_volume(&last.name).await;
+        for _ in 0..2 {
+            host.run_gc().await;
+        }
+        let count_pins = || fixture.list_keys(&Pin::get_prefix(parent)).len();
+        assert_eq!(count_pins(), 1);
+        write_pin(&host.store, last.get_origin_pin().unwrap()).await.unwrap();
+        host.run_gc().await;
+        assert!(count_pins() == 1, "a stale pin remains");
+    });
+}
+
 #[test]
 fn unreadable_fork_of_a_live_snapshot_does_not_stop_its_parent() {
     for is_refused in [false, true] {

@@ -159,6 +159,27 @@ fn count_includes_a_volume_whose_tenant_index_entry_is_lost() {
     }
 }
 
+/// An open bug: only its manifest shows that such a volume is not the tenant's.
+#[test]
+#[should_panic(expected = "the recount waits for an unrelated manifest")]
+fn recount_succeeds_while_the_manifest_of_a_volume_without_a_tenant_is_unavailable() {
+    run_cluster(1, async |cluster| {
+        create_tenant_with_volume(cluster).await;
+        let id = cluster.create_volume("plain").await.id;
+        cluster.nodes[0].set_store_faults(snapdisk_emulator::FaultConfig {
+            key_substring: snapdisk_format::keys::get_manifest_key(id),
+            is_unavailable: true,
+            ..Default::default()
+        });
+        let request = UpdateTenantRequest { recount: true, ..Default::default() };
+        let update =
+            async |it: Server| it.tenants.update_tenant(RequestId(1), "acme", request).await;
+        let recount = cluster.nodes[0].call(update);
+        let result = cluster.runtime.timeout(Duration::from_secs(60), recount).await;
+        assert!(matches!(result, Ok(Ok(_))), "the recount waits for an unrelated manifest");
+    });
+}
+
 #[test]
 fn check_names_a_lost_tenant_index_entry_until_gc_replaces_it() {
     run_cluster(1, async |cluster| {
