@@ -49,3 +49,21 @@ The scheduler's treatment of reads changed after those runs. So `a43bc3ed` and `
 
 The p99 of `store` commits is again the same. The gain of `replicated` commits is smaller here, about a tenth of the p50, and their p99 shows none. By the medians, the servers use about 10% more CPU time and a cached read takes 0.1 ms longer, which
 the first comparison did not show; the ranges overlap, except for the `replicated` reads.
+
+## After the fixes of tenants and handovers
+
+Those add a counter to the path of each reply. `a43bc3ed` and `f1bd0552` alternated three times. The host withheld 6 CPU seconds from the second run of `f1bd0552`, and at most 2.1 from each other.
+
+| | `a43bc3ed` | `f1bd0552` |
+|---|---|---|
+| `reference`, `store`: commit p99, ms | 85.9, 77.1, 77.2 | 76.7, 78.1, 77.1 |
+| Its read p50, ms | 1.00, 0.92, 0.92 | 0.85, 1.02, 0.87 |
+| Its PUTs a second | 283, 283, 284 | 282, 282, 282 |
+| Its cores | 1.46, 1.21, 1.20 | 1.16, 1.37, 1.19 |
+| `reference`, `replicated`: commit p50, ms | 2.32, 2.08, 2.06 | 1.60, 1.90, 1.61 |
+| Its commit p99, ms | 6.9, 4.4, 4.7 | 3.7, 4.8, 4.1 |
+| Its read p50, ms | 0.92, 0.85, 0.88 | 0.85, 0.99, 0.85 |
+| Its PUTs a second | 41, 43, 41 | 44, 43, 43 |
+| Its cores | 2.33, 2.11, 2.16 | 2.14, 2.37, 2.13 |
+
+The additional CPU time and read latency of the previous comparison do not recur.
